@@ -21,7 +21,7 @@ so only the final table and the pairs marked "one process" are like for like.
 | Entries in filter order, then one sort by key per shard | 0.1; 0.15 in stripes | Built |
 
 An entry is a partial aggregate of the finest useful grain: one code, one key, rows in time order. It has its row count, and its counts per time bin.
-A run with one code is one entry. A hot key's rows become a list per code, so both kinds of shard take the same path. Sorting 8-byte slices by key
+A run with one code is one entry. A hot key's rows become a list per code, so both kinds of shard take the same path. Sorting 8-byte subentries by key
 replaces the correction pass. Four 15-bit time marks per entry (the first three rows and the last) decide a bound that only late rows cross.
 
 ## Steps

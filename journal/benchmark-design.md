@@ -40,3 +40,19 @@ extrapolation. Generating events is now under a third of it. The largest bot wit
 
 Each part also spends 80 core-seconds on finding the records below each snapshot's offsets. The producers could log that instead, but it is simpler to run the
 oracle offline on one machine, which costs no cluster time at all.
+
+## The varied class
+
+The published speedups came from one table and three query templates, and fell to between 2x and 5x on other tables and hand-written queries.
+
+- **Syntax trees, not text templates.** The reference classes are translated for ClickHouse by regular expressions and have one oracle each. That does not extend to 66 shapes on
+  three schemas. A varied query is a small tree; three renderers and one interpreter consume it, so a new dimension is one `case`.
+- **A shape fixes its columns.** With columns drawn for each query, a short warm-up would leave some uncached, and warm costs would include loads at random.
+- **Cold columns.** Restarting the node measured mostly the JIT compiler. A command that clears the cache would exist only for the benchmark and would have to know every derived
+  structure. A copy of the table under a new id is cold by construction.
+- **CPU clock.** `ProcessHandle` counts in 10 ms ticks, as much as a whole fast query. The process CPU clock has nanoseconds.
+- **ClickHouse's map access**, core-ms to group 2 million `visitors` rows by one key, one run each, subscript / subcolumns: `LowCardinality` keys and values 256 / 181, `LowCardinality` keys only 201 / **147**,
+  plain text 270 / 304, and 162 with bucketed serialization.
+- **Hung coordinators.** A socket timeout would have to exceed the slowest legitimate query, a minute. A separate health check found a node stopped with `SIGSTOP` in 3 s, and its clients' scans took at most 3.7 s.
+- **ClickHouse's sort order**, geometric mean core-ms at 30 million rows on a busy machine, windows by campaign and user / by user: `reference` 353 / 405, `no-sessions` 697 / 757, `visitors` 1130 / 1210.
+  They are close, so both run by default.

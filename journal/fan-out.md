@@ -54,6 +54,18 @@ because a combiner that lost a hedge would drop the winner's outputs. A release 
 
 With `query.max_fan_out=4`, six query processes and 341 scans/s, killing one failed only its own 17 queries, and 60 of 60 sampled answers equalled the oracle.
 
+## A relay that is down
+
+With up to three of eight nodes stopped, a query failed in 1 of 150 runs of `DistributedQueryTest`'s combiner test, on two overloaded cores. A worker's call
+failed because its relay refused the connection. Each node learns of a stopped relay on its own and forgets it after 5 s,
+so one stopped relay could use up several of a query's three attempts.
+
+| Option | Result |
+|---|---|
+| More attempts | Makes the failure rarer, and each attempt repeats the scan. |
+| Repeat every failed relayed call directly | A second fetch of a streamed page would return no rows. |
+| **Call directly if the relay accepted no connection** | Chosen. The target cannot have received the call, so this is safe for every method. |
+
 ## Top-N
 
 | Option | Assessment |

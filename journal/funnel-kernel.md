@@ -1,5 +1,7 @@
 # Funnel kernel: flat stages instead of a loop per run
 
+[general-funnel-kernel.md](general-funnel-kernel.md) describes the design that followed.
+
 **Problem.** Funnels were two thirds of the kernel CPU of the peak benchmark, at 1.07 ns a row in range, and the goal needs 0.25. The profile was
 flat: searches across runs 34%, collecting runs 25%, time bounds 13%, and no method above 8%.
 

@@ -76,6 +76,41 @@ DuckDB's rate is about 1.6 ms; meeting it in every run needs a path that skips m
 Its final runs gave 2.0, 2.3 and 1.5 ms against DuckDB's 8.1, 8.1 and 11.4. Two earlier runs on a quiet machine, with fewer shapes, gave 3.3 and 2.6 times DuckDB's rate;
 the second also gave only 0.50 on grouping by URL and 0.54 on the large result, before the last row of the table below.
 
+## Varied lookups
+
+User lookups measured 1.0 to 1.7 times the best peer, after 1.8 to 2.9. **Wrong guess:** a regression. The cause was a shorter warm-up: in 30 s the compiler
+is still a third of the cost. These are single runs of `bench peers --profile reference --shapes 'lookup_.*'` at a load average of about 80, against saved peer costs.
+One compilation can change a shape's cost by half.
+
+| Build | Warm-up (s) | One user (core-ms) | Geometric mean speedup |
+|---|---|---|---|
+| Before the inlining limits and the value index | 30 | 13.5 | 0.48 |
+| Start, two runs | 30 | 17.9, 13.3 | 1.24, 1.22 |
+| With the inlining limits overridden | 30 | 22.9 | 1.05 |
+| No C2 for SQL, RPC and library code; not kept | 30 | 17.3 | 1.20 |
+| Less inlining everywhere; not kept, because warm scans get slower | 30 | 14.7 | 1.42 |
+| C1 only; not kept | 30 | 10.2 | 1.49 |
+| Start | 60 | 12.1 | 1.61 |
+| Start, with a profiler | 90 | 9.7 | 2.31 |
+| Both changes below | 90 | 8.0 | 3.04 |
+
+The last build gave 2.39 on `visitors` and 3.49 on `no-sessions`; the least speedup of any shape was 1.77. These tables' files had no secondary indexes.
+
+- **A top-N or a lookup runs over groups of shards.** Each shard used to build its own operators, wake a thread and fetch the pages of its own top rows.
+  A row stream overlaps the page reads of its shards. The cold shards of a group are still opened one by one; that latency was not measured.
+- **A value index counts only its candidates as scanned.** A cached id column reported every row, so `SelectiveFilters` queued warm session and order lookups as scans.
+  They now run as lookups. Their latency beside scans was not measured.
+
+Core-ms of one fixed query a shape, as the mean of runs 621 to 1,220, on three clusters at the same time:
+
+| Build | One user | By day | 20 users | 200 users | Session | Order |
+|---|---|---|---|---|---|---|
+| Start | 7.8 | 6.2 | 36.5 | 11.4 | 10.5 | 11.4 |
+| Both changes | 7.5 | 6.8 | 17.4 | 9.1 | 9.8 | 10.5 |
+| Also no inlining of blob, catalog, RPC, Netty and Jackson methods; not kept | 8.0 | 6.6 | 18.1 | 9.8 | 10.2 | 10.8 |
+
+Left, for one user: the session thread 2.0 ms, the driver 1.8, RPC and blob threads 1.2, the catalog read 0.4, and background threads under 0.3, in about 30 context switches.
+
 ## Queries off the tuned path
 
 CPU seconds a query on a warm 4-core node, each step on top of the last. DuckDB took 1.53, 0.82, 0.47 and 0.36 on the same cores.

@@ -1,6 +1,6 @@
 # Independent promise check
 
-The fault runner shares its authors, and so its blind spots, with the system. This check was written from the
+The fault runner was designed with the system, and shares its assumptions. This check was written from the
 promises and the manual alone. It is Python (psycopg, confluent-kafka, NumPy, DuckDB), uses only the command
 line, Kafka, SQL and HTTP, shares no code with `bench faults`, and is not part of the repository.
 
@@ -136,3 +136,96 @@ No commit up to 901fd7a changed the fault runner, or the limits, timing, workloa
 | 4f31e85, da56c18 | `RandomWorkload` draws time bounds and key groups more often, so the same seeds give other plans; `ScanDifferentialTest` runs 10 plans instead of 6 | As strict. The generator and the test of cf835a4 also pass on 901fd7a. |
 | 9d7d17c | `WarmStandbysTest` uses cache shares of 0.8 and 0.98 (were 0.7 and 0.95) | It follows the product's thresholds, which rose from 0.75 and 0.9 to 0.85 and 0.95. |
 | 0ee8243, 247b9d2, 3d44f34 | More seeds, record forms and cluster shapes | The earlier cases are unchanged. |
+
+## Fourth pass: after catalog ownership, ring placement and the new kernels
+
+This pass covers 48cf409 to 740edea. It found no loss, duplicate, wrong answer or node exit in the new version, and one defect of the cache.
+
+The recorder is new, and checks the promises of the table under [Method](#method). Eight clients query 4 query nodes, beside 3 catalog, 4 blob,
+2 writer and 3 Kafka nodes. Two tables (integer and text keys; the second through transactions, of which 15% abort) start with 500,000 records each and
+receive 1,300 a second. A third is a dimension table. The reads are reports, aggregates, top-N, funnels by four units, cohorts, small joins, id and
+rare-value searches, and latest rows. 60% repeat a recent query at its snapshot, and a third run four times, so that indexes are built.
+DuckDB evaluates each on the records below the snapshot's offsets. Samples of `EXPLAIN ANALYZE` show both kernels, key filters, the value, row and token
+indexes and the search in uncached files. The checker reported a planted loss, duplicate, changed value, stale snapshot and wrong answer.
+
+Every run ends with a comparison of all rows and rejected offsets, `verify`, a login of a read-only user and a PyIceberg read with a time filter.
+In an upgrade, 48cf409 first writes the tables, the user, rejected records and files of all three levels. Producers and readers continue throughout.
+
+| Commit | Schedule | Records saved | Answers checked | Freshness max | Reports |
+|---|---|---|---|---|---|
+| 1a7c2ee | Rolling upgrade by the changelog; a blob node emptied; short pauses of query and blob nodes; minority killed | 1,414,300 | 4,112 | 11.7 s | 0 |
+| 1a7c2ee | Fan-out 2, cache 12 MiB. Short pauses; stale writers; minority rolled back, emptied, paused; query nodes restarted; three blob nodes killed; catalog members paused; all killed; whole catalog rolled back and restored | 1,724,700 | 4,438 | 37.2 s | Restore, below |
+| d73d5f9 | Cache 4 MiB, mostly lookups. Upgrade after SIGKILL of all nodes; a blob node emptied; bits flipped in cache files; short pauses; minority killed | 1,375,500 | 2,233 | 23.2 s | 0 |
+| 740edea | Rolling upgrade; a blob node emptied; short pauses; minority rolled back; bits flipped in cache files; all killed | 1,604,300 | 4,667 | 24.1 s | Literal, below |
+
+| `bench faults` seed | Commit | Settings | Faults | Records | Reads checked | Freshness max | Violations |
+|---|---|---|---|---|---|---|---|
+| 201 | 1a7c2ee | | 20 | 1,097,025 | 15,452 | 38.5 s | 0 |
+| 202 | 580c876 | Fan-out 2, cache 4 MiB | 20 | 865,590 | 8,033 | 29.3 s | 0 |
+| 203 | 740edea | | 19 | 959,210 | 13,550 | 27.3 s | 0 |
+
+`loglake demo --duration 30s` ended with as many rows as records on 1a7c2ee and 740edea.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| Cache maintenance logged `NoSuchElementException` every second, at level `info` | From 704f7d5 on, a segment merge read text in parts of 1 MiB and numbers whole, but the sort advances keys and times together. The segments stayed unmerged and the shard's warm-up was skipped. Answers were right. | Fixed in dd22c2d. `ScanServiceTest.mergesSegmentsWhoseTextKeysAreReadInSeveralParts` fails without the fix. |
+| Restore: the first snapshot after it lacked 2,600 and 3,260 offsets that clients had seen | A backup is older than the last commit. Writers read those records again, and the final tables were complete. | Promise 3 in the manual now states this exception. |
+| Literal: seven answers of one query lacked a row at `.803` under `event_time < '….803500'` | Query nodes of 48cf409, which keep only milliseconds of a literal, gave all seven before their upgrade. | 740edea equals DuckDB for that query on the final table. |
+| A new blob node could not decode the repair requests of old ones | `blob.replicate` has a new request type. It ends with the last blob node's upgrade. | Listed among the effects of mixed versions. |
+
+Changes to the fault runner and to fault tests:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FanOutCommandTest`, d761c10 | Requires a scan that ends while a node is slow, instead of one that ends in the first second | As strict on correctness: clients wait for their queries while the fault lasts, and any error or wrong count fails. It no longer bounds latency. Neither form checks progress under the two other faults. |
+| `OutputReaderTest` | The pool holds 3 pages instead of 2.5 | It follows the pool's new reserve of 15%. The query's limit is unchanged. |
+| `ReplicatedCatalogTest` | Waits for listeners, and blocks them during the reads | As strict: listeners have their own thread. |
+| Fault runner, simulation, recovery tests | New faults and cases | The earlier assertions are unchanged. |
+
+Not covered:
+
+- Overload (promise 5), power loss, S3, TLS, five catalog members, retention, and directories of cf835a4.
+- The new query shapes under network cuts, full disks and clock jumps; only the fault runner injects those.
+- Relays, the ring over real hosts and zones, and tables above a million rows. Hedges were provoked by pauses but not counted.
+- The funnel modes `strict_once` and `strict_order`, and `window_funnel_times`.
+- The upgrade steps for compacted topics, Kafka passwords and imports.
+
+## Fifth pass: after row changes, grants and the general kernels
+
+This pass covers 25a2387 to a3b4020. It found no loss, duplicate, resurrected row or wrong answer. One query node ran out of memory, and one catalog member did not recover.
+
+The recorder is new. It checks the promises under [Method](#method), without aborted Kafka transactions, and promise 6. Six clients read totals, distinct counts, funnels by user and session, a top-N and lookups.
+Three more run overlapping `DELETE`s, `INSERT`s, and `TRUNCATE` with `INSERT`. Each such transaction also inserts its id into a log table, which every read returns, so an answer must equal the records below
+its offsets after exactly the logged changes. An acknowledged change must be in every later read, and a rolled-back one in none. The checker reported six planted violations.
+
+| Commit | Schedule | Records saved | Answers checked | Changes committed | Rows deleted | Freshness max | Violations |
+|---|---|---|---|---|---|---|---|
+| 9278c8d | Minority killed, paused; all writers, two query nodes and all nodes killed | 217,350 | 1,425 | 222 | 13,237 | 27.3 s | 0 |
+| a3b4020 | Fan-out 2. The same; minority emptied; writers and catalog members paused in turn; whole catalog paused; query nodes stopped | 562,500 | 1,776 | 378 | 54,089 | 31.9 s | 0 |
+
+All 15 commits with an unknown outcome had no effect, so these runs did not see a commit that succeeded without a reply.
+
+| `bench faults` seed | Commit | Settings | Faults | Records | Reads checked | Deletions | Freshness max | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 301 | a3b4020 | | 15 of 20 | 1,149,954 | 3,857 | 206 | 61.8 s | `NO_RECOVERY`, below |
+| 302 | a3b4020 | Fan-out 2, cache 4 MiB | 20 | 1,087,230 | 2,591 | 147 | 54.2 s | 0 |
+| 301 | 1d9efc5 | | 20 | 888,031 | 10,155 | 281 committed | 47.7 s | 0 |
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| After flipped bits, a catalog member was not ready within 180 s | Ratis cut its log at the corrupt entry, which was older than its image, and then refused every append because of the gap. | Such storage now counts as damaged, so the peers replace it. `RatisInstanceTest` covers the detection. Seed 301 passed with the fix; whether it damaged such an entry again was not checked. |
+| A query node with 573 MiB of heap exited during the generated queries | No dump of that exit exists. Later dumps showed that derived columns, block names and dictionary matches kept the literals of long predicates outside every budget: 7 MiB for each recurring funnel with 60,000 shared sessions. | Bounding derived columns (9278c8d) left that growth unchanged. With names by digest (72b17e6), the heap after 16 such funnels is 32 MiB instead of 148. |
+| A restricted user saw the row counts of an earlier table with the name of a granted one | `system.snapshots` and `system.ingest_partitions` were filtered by name. | They are filtered by id (e143f9b). |
+
+| Further check | Result |
+|---|---|
+| Generated funnels, reports, top lists, small joins and lookups against DuckDB (funnel levels in all four modes: a separate C program), on commits from aa2b82d to a3b4020. Four tables of 0.8 to 1.5 million rows, three mostly written by 48cf409, with striped and NULL keys, shared sessions, ties, negative sums, NaN and -0. Deletes, inserts, restores and renames ran between the queries; one run had a 24 MiB cache. | 3,458 queries and 8,646 answers, all equal. Some were refused with `53000`. One failed with a `ClassCastException` in `GroupRestriction`, whose code 19cadeb had just changed. |
+| Random schemas with extreme values, transactions, savepoints, and dropped and re-added columns, against PostgreSQL | About 4,000 reads after 650 changes, all equal |
+| 3,000 JSON and `COPY` statements against PostgreSQL | One difference: casting a JSON `null` to `integer` is an error here, and NULL there |
+| Failing casts over four views that hide rows, as a restricted user | No hidden value in any error |
+| A directory of 48cf409 with 330,027 rows, opened by a3b4020 | The same rows and offsets. After `DELETE`, an import, `INSERT` and column changes, SQL equals the source files, PyIceberg equals SQL, and `verify` passes. |
+| `loglake demo --duration 60s` on a3b4020 | 477,460 records and as many rows |
+
+The fault runner gained deletions (853896f). Its checks of reads and their limits are as strict as before, and only a deletion may fail with `40001`.
+
+Not covered: overload, power loss, S3, TLS, a rolling upgrade, directories of cf835a4, cursors, the removal of deleted bytes, and `RESTORE` and `CREATE TABLE AS` under faults.

@@ -1,5 +1,7 @@
 # Scan kernels: runs, batched misses and a span index
 
+[general-aggregates.md](general-aggregates.md), [general-funnel-kernel.md](general-funnel-kernel.md) and [conditions.md](conditions.md) describe the designs that followed.
+
 **Problem.** 300 scans in flight on about 400 cores leave 2 core-seconds for a mean range of 3.8 billion rows: 0.5 ns a row.
 Kernels that visit rows cannot do that; the generic engine over the cache takes 1.7 ns a row on the campaign mix and 25 on the funnel mix.
 

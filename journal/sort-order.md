@@ -14,5 +14,5 @@ Type-first won funnels by up to 2x. Key-first won top-20 campaign lists by 1.6 t
 - A node's slice of a fresh file is one contiguous row range, not one per partition value (500 here).
 - A lookup reads one range per file, not 500.
 
-The price: a cold query for one rare partition value reads that column for its whole time range.
+The price: a cold query for one rare partition value needs a [secondary index](secondary-indexes.md).
 The measurements of the built system are in the entries on file layout and on scan kernels.
