@@ -8,7 +8,7 @@ const CANCEL_RETRY_MILLIS = 250;
 
 /** What to do about an error that has no hint of its own, by SQLSTATE. */
 const DEFAULT_HINTS = {
-  "0A000": "Rewrite the statement; docs/sql.md lists the supported SQL.",
+  "0A000": "Rewrite the statement; docs/reference/sql.md lists the supported SQL.",
   22012: "Divide by nullif(divisor, 0) to get NULL instead.",
   "22P02": "Use try_cast(value AS type) to get NULL for such values.",
   "28P01": "Check the user name and password. If the password was changed, reload the page and sign in again.",
@@ -16,7 +16,7 @@ const DEFAULT_HINTS = {
   42601: "Check the text at the cursor. To run one of several statements, select it.",
   42703: "The list on the left shows the columns. Text values need single quotes.",
   42803: "Add the column to GROUP BY, or use it in an aggregate function.",
-  42883: "Check the name and cast the arguments; docs/functions.md lists the functions.",
+  42883: "Check the name and cast the arguments; docs/reference/functions.md lists the functions.",
   "42P01": "The list on the left shows the tables and views that you can read.",
   53000: "The cluster is busy. Run the statement again in a few seconds.",
   53200: "Read a shorter time range, or group by fewer distinct values.",

@@ -71,7 +71,7 @@ function highlightDownNodes(downNodes) {
   downNodes.forEach((_, index) => rows[index].classList.add("down"));
   getElement("tiles").lastChild.classList.toggle("down", downNodes.length > 0);
   const message = `Down: ${downNodes.map((node) => node.id).join(", ")}.`;
-  const hint = "Read the node's log and start it again. docs/operations.md describes how to replace a node.";
+  const hint = "Read the node's log and start it again. docs/operations/operations.md describes how to replace a node.";
   showError("down-nodes", downNodes.length > 0 ? { message, hint } : null);
 }
 

@@ -84,7 +84,7 @@ public final class CatalogSettings {
 
   /**
    * Lets a restarted machine vote while another member is unreachable. It is off because a
-   * rolled-back disk would then lose commits. See journal/catalog-recovery.md.
+   * rolled-back disk would then lose commits. See journal/design/catalog-recovery.md.
    */
   public static final Setting<Boolean> TRUST_LOCAL_STATE =
       SingleStartOverride.createSetting(

@@ -22,7 +22,7 @@ final class CommandBatcher {
 
   /**
    * Every entry reaches every node, and every query node builds segments for each snapshot. So the
-   * commit interval counts once for this many nodes. See journal/catalog-relays.md.
+   * commit interval counts once for this many nodes. See journal/design/catalog-relays.md.
    */
   private static final int NODES_PER_COMMIT_INTERVAL = 256;
 

@@ -26,7 +26,7 @@ record SnapshotState(
   static final SnapshotState EMPTY = new SnapshotState(0, TreePMap.empty(), null, 0, 0);
 
   // Heap sizes, with the copied paths of the persistent trees. See
-  // journal/bug-E5-snapshot-history.md.
+  // journal/bugs/bug-E5-snapshot-history.md.
   private static final long BYTES_PER_TABLE_UPDATE = 1024;
   private static final long BYTES_PER_FILE = 640;
   private static final long BYTES_PER_POSITION = 256;

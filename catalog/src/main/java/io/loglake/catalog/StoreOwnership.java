@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
 /**
  * A leader's proof that its catalog is current and the only owner of its objects. The leader lists
  * the evidence and the state machine evaluates it, so a deposed leader cannot suspend a healthy
- * catalog. See journal/catalog-ownership.md. Thread-safe if {@code random} is.
+ * catalog. See journal/design/catalog-ownership.md. Thread-safe if {@code random} is.
  */
 final class StoreOwnership {
   private final CatalogStateMachine stateMachine;

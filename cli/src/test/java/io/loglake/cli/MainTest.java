@@ -88,10 +88,10 @@ class MainTest {
     assertThat(runCommand("config reference")).isZero();
 
     assertThat(
-            Files.readString(Path.of("../docs/configuration.md"))
+            Files.readString(Path.of("../docs/reference/configuration.md"))
                 .lines()
                 .dropWhile(line -> !line.startsWith("| Setting |")))
-        .as("docs/configuration.md; run scripts/update-configuration-reference")
+        .as("docs/reference/configuration.md; run scripts/update-configuration-reference")
         .containsExactlyElementsOf(output.toString().lines().toList());
   }
 }

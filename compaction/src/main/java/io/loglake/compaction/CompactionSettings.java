@@ -9,7 +9,7 @@ import io.loglake.core.table.DataFile;
 import java.time.Duration;
 import java.util.List;
 
-/** The settings of compaction and retention; see docs/compaction.md. */
+/** The settings of compaction and retention; see docs/internals/compaction.md. */
 public record CompactionSettings(
     long targetFileBytes, Duration level0Delay, Duration level1Delay, int mergeFactor) {
   public static final Setting<Boolean> ENABLED =

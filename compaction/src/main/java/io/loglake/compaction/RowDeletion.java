@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
 /**
  * Rewrites the data files or the rejected-record files of one table without a set of rows. It keeps
  * its work on each file, so after a concurrent commit it handles only the new files. One thread
- * uses it. See journal/delete.md.
+ * uses it. See journal/design/delete.md.
  */
 final class RowDeletion {
   /** Bounds one commit, as for retention. */

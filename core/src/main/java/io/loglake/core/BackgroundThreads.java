@@ -22,7 +22,7 @@ import java.util.concurrent.ThreadFactory;
 public final class BackgroundThreads {
   /**
    * Gives a ninth of the weight of a normal thread. A lower weight would prolong the time for which
-   * a preempted thread holds a lock or delays a safepoint; see journal/lookups.md.
+   * a preempted thread holds a lock or delays a safepoint; see journal/design/lookups.md.
    */
   private static final int NICE_INCREMENT = 10;
 

@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** The root of a file's index, which precedes the Parquet footer. See docs/storage-format.md. */
+/**
+ * The root of a file's index, which precedes the Parquet footer. See
+ * docs/internals/storage-format.md.
+ */
 record FileDirectory(List<Chunk> chunks, List<Segment> segments) {
   static final int FORMAT_VERSION = 1;
   private static final int MAGIC = 0x58494C4C; // "LLIX"

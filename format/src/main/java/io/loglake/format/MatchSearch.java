@@ -3,7 +3,7 @@ package io.loglake.format;
 /**
  * The parameters of zstd's match finder at its fastest level. A match that saves less than its
  * offset and length cost makes a page larger, so no setting is the best for all columns; see
- * journal/file-format.md.
+ * journal/design/file-format.md.
  */
 enum MatchSearch {
   DEFAULT(6, 11),

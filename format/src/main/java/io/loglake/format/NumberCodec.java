@@ -30,7 +30,7 @@ final class NumberCodec {
       case BOOLEAN -> List.of(ValueLayout.PLAIN);
       case DOUBLE -> List.of(ValueLayout.PLAIN, ValueLayout.BYTE_STREAM_SPLIT);
       // BYTE_STREAM_SPLIT would save 4% of a reference file, but DuckDB 1.5 rejects it for
-      // integers. See journal/file-format.md.
+      // integers. See journal/design/file-format.md.
 
       default -> List.of(ValueLayout.PACKED_DELTA, ValueLayout.ALIGNED_DELTA, ValueLayout.PLAIN);
     };

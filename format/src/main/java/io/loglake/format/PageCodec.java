@@ -22,7 +22,7 @@ import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 /** Compresses and checksums pages. Instances are pooled, because they hold native zstd contexts. */
 final class PageCodec implements AutoCloseable {
   private static final Deque<PageCodec> POOL = new ConcurrentLinkedDeque<>();
-  // Higher levels cost time and gain little on pages this small; see journal/file-format.md.
+  // Higher levels cost time and gain little on pages this small; see journal/design/file-format.md.
   private static final int COMPRESSION_LEVEL = 1;
   private static final int MAX_POOLED_BUFFER_BYTES = 4 << 20;
   private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);

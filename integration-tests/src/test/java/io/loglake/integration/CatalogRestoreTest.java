@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows the restore procedure of docs/catalog.md. */
+/** Follows the restore procedure of docs/internals/catalog.md. */
 class CatalogRestoreTest {
   @Test
   void restoresEveryRowAfterCatalogLosesItsDiskAndAfterItsLogIsDamaged(@TempDir Path directory)

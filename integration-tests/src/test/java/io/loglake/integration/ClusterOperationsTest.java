@@ -279,7 +279,8 @@ class ClusterOperationsTest {
       }
     }
 
-    String manual = Files.readString(Programs.REPOSITORY_ROOT.resolve("docs/operations.md"));
+    String manual =
+        Files.readString(Programs.REPOSITORY_ROOT.resolve("docs/operations/operations.md"));
     assertThat(
             Pattern.compile("`(loglake_\\w+)`")
                 .matcher(manual)

@@ -96,7 +96,7 @@ final class PostgresConformanceTest {
   Stream<DynamicTest> runsTheExamplesOfTheManual() throws IOException {
     List<MatchResult> examples =
         Pattern.compile("<!-- tested: (.*?) -->\n```sql\n(.*?)```", Pattern.DOTALL)
-            .matcher(Files.readString(Programs.REPOSITORY_ROOT.resolve("docs/sql.md")))
+            .matcher(Files.readString(Programs.REPOSITORY_ROOT.resolve("docs/reference/sql.md")))
             .results()
             .toList();
     assertThat(examples).isNotEmpty();

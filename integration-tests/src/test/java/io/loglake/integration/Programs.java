@@ -116,7 +116,7 @@ public final class Programs {
     }
   }
 
-  /** Writes a new self-signed certificate for 127.0.0.1, as docs/security.md does. */
+  /** Writes a new self-signed certificate for 127.0.0.1, as docs/operations/security.md does. */
   static void createCertificate(String certificate, String key) {
     run(
             List.of(

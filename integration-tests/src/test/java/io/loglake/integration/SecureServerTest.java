@@ -28,8 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * {@code loglake server} with all roles in one process and TLS, set up as docs/security.md
- * describes.
+ * {@code loglake server} with all roles in one process and TLS, set up as
+ * docs/operations/security.md describes.
  */
 class SecureServerTest {
   @TempDir static Path directory;

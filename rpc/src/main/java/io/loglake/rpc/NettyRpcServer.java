@@ -26,7 +26,8 @@ import java.util.function.Function;
 public final class NettyRpcServer implements RpcServer, AutoCloseable {
   /**
    * Netty's default of 16 lets connections exceed {@code rpc.silence_timeout} in the accept queue
-   * when one iteration of the event loop serves a thousand clients. See journal/catalog-relays.md.
+   * when one iteration of the event loop serves a thousand clients. See
+   * journal/design/catalog-relays.md.
    */
   private static final int MAX_ACCEPTS_PER_ITERATION = 4096;
 

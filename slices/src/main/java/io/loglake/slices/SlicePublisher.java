@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends each query node the bytes that it will read from a new level-0 file, before the commit. A
  * node that gets none reads them from the object store. Thread-safe. See
- * journal/fresh-file-reads.md.
+ * journal/design/fresh-file-reads.md.
  */
 public final class SlicePublisher implements SliceSink {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlicePublisher.class);

@@ -173,7 +173,7 @@ enum Peer {
     this.bestSortOrder = bestSortOrder;
   }
 
-  /** Returns the order that cost least when all were tried (journal/benchmark-design.md). */
+  /** Returns the order that cost least when all were tried (journal/design/benchmark-design.md). */
   SortOrder getBestSortOrder() {
     return bestSortOrder;
   }

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Fetches the committed, still compressed batches of one topic over Kafka's own network client. It
  * replaces KafkaConsumer, which allocates about twice the size of each record (see
- * journal/ingest-hot-path.md). Not thread-safe.
+ * journal/design/ingest-hot-path.md). Not thread-safe.
  */
 public final class BatchFetcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BatchFetcher.class);

@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * Parses several records one field at a time. The records do not depend on each other, so the CPU
- * overlaps them, and each loop has one field name and one type. See journal/ingest-hot-path.md.
+ * overlaps them, and each loop has one field name and one type. See
+ * journal/design/ingest-hot-path.md.
  */
 final class RecordGroup {
   static final int MAX_RECORD_COUNT = 256;

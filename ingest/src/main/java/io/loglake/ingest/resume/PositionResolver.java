@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where the partitions of one RESUME INGEST continue, from the topic's current logs and the
- * table's rows (see journal/source-positions.md). Methods throw {@code UNAVAILABLE} if a log that
- * they need cannot be read. Not thread-safe.
+ * table's rows (see journal/design/source-positions.md). Methods throw {@code UNAVAILABLE} if a log
+ * that they need cannot be read. Not thread-safe.
  */
 public final class PositionResolver implements AutoCloseable {
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(10);

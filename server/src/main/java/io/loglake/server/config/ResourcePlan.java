@@ -164,7 +164,7 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
   /**
    * Returns the flags of a node that does not share its machine with a local cluster. A small query
    * node touches its heap at start, because page faults otherwise lengthen its collection pauses
-   * sixfold on virtual machines; see journal/lookups.md.
+   * sixfold on virtual machines; see journal/design/lookups.md.
    */
   public List<String> getServerJvmOptions() {
     List<String> options = new ArrayList<>(getJvmOptions());

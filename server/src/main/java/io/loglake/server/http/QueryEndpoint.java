@@ -71,7 +71,7 @@ public final class QueryEndpoint {
 
   private record RequestKey(UserIdentity user, String requestId) {}
 
-  /** The body of a request; docs/clients.md describes the fields. */
+  /** The body of a request; docs/guide/clients.md describes the fields. */
   record Request(
       @JsonAlias("query") @Nullable String sql,
       @JsonAlias("params") @JsonDeserialize(contentUsing = JsonParameters.ValueDeserializer.class)

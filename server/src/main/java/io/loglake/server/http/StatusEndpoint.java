@@ -76,7 +76,8 @@ public final class StatusEndpoint {
   }
 
   /**
-   * A table's ingest and layout. A null value is unknown. docs/operations.md defines the fields.
+   * A table's ingest and layout. A null value is unknown. docs/operations/operations.md defines the
+   * fields.
    */
   @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   record TableStatus(
