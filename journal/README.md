@@ -1,0 +1,109 @@
+# Journal
+
+[design/](design) has one entry for each decision: the problem, the options with their numbers, and what failed.
+[bugs/](bugs) has one entry for each bug, named by its id: symptom, cause, fix and test.
+An entry describes the code of its time; the [manual](../docs/README.md) describes today's.
+
+## Catalog and storage
+
+- [The catalog declares the replica count and the valid blob disks](design/blob-disk-admission.md)
+- [Blob placement, replica files and the RPC transport](design/blob-placement-and-transport.md)
+- [Catalog: proving that it is current and the only owner](design/catalog-ownership.md)
+- [Catalog: transport, reads and recovery](design/catalog-recovery.md)
+- [The control plane at 1,000 nodes: relays and fewer deltas](design/catalog-relays.md)
+- [Catalog: state size, garbage collection and fan-out](design/catalog-state.md)
+- [Compaction: a distributed shuffle with two rewrites](design/compaction.md)
+- [A restore never infers](design/explicit-restore.md)
+- [File format: our own Parquet encoder and index](design/file-format.md)
+- [File layout: one packed file per checkpoint, key first](design/file-layout.md)
+- [Millisecond timestamps and Iceberg](design/iceberg-timestamps.md)
+- [Locality, unreachable files and the pace of recovery](design/locality.md)
+- [Secondary indexes: rare partition values and ids](design/secondary-indexes.md)
+- [Sort order: bucket key first](design/sort-order.md)
+
+## Kafka, ingest and import
+
+- [Checkpoints: one packed file, every 10 seconds, without a barrier](design/checkpoints.md)
+- [An import commits its own files (rule 4)](design/import-commits-its-own-files.md)
+- [Exactly-once import](design/import.md)
+- [The writer's hot path](design/ingest-hot-path.md)
+- [A Kafka disk is unverified until something outside it confirms it](design/kafka-disk-verification.md)
+- [Bundled Kafka nodes with an empty or old disk](design/kafka-recovery.md)
+- [A source position names content](design/source-positions.md)
+- [Source topics, stalls and the clock of retention](design/source-topics.md)
+
+## Cache
+
+- [Cache policy: cold loads, standby data, restarts and eviction](design/cache-policy.md)
+- [Capped caches on separate machines](design/capped-caches.md)
+- [Cold starts, old files and rare columns](design/cold-start.md)
+- [Cache bytes and load time per row](design/column-layout.md)
+- [Derived columns](design/derived-columns.md)
+- [Dictionaries and key ordinals](design/dictionaries.md)
+- [New files at 850 query nodes: push the slices](design/fresh-file-reads.md)
+- [The cost of live segments](design/live-segments.md)
+- [The cost of a cache miss](design/loads.md)
+- [Shared scans and cheaper loads](design/shared-scans.md)
+- [Wide text](design/wide-text.md)
+
+## Scan kernels
+
+- [Aggregate kernel: covering indexes and fewer bytes a row](design/aggregate-kernel.md)
+- [Reports that combine conditions, dimensions and measures](design/combined-reports.md)
+- [Conditions on bitmaps of rows](design/conditions.md)
+- [Funnel kernel: flat stages instead of a loop per run](design/funnel-kernel.md)
+- [Funnels with combined dimensions](design/funnel-row-path.md)
+- [One aggregate path for any groups and measures](design/general-aggregates.md)
+- [One funnel kernel for every unit, group and mode](design/general-funnel-kernel.md)
+- [Joins and cohorts under the scan kernels](design/joins-and-cohorts.md)
+- [Lookups: latency beside scans, and CPU time](design/lookups.md)
+- [The CPU cost of a scan at peak](design/peak-scan-cost.md)
+- [Scan kernels: runs, batched misses and a span index](design/scan-kernels.md)
+- [Top lists over millions of groups](design/top-groups.md)
+
+## Distributed execution
+
+- [Distributed execution](design/distributed-execution.md)
+- [Engine operators: hashing, memory and checking](design/engine-operators.md)
+- [Fan-out: the cost of a scan that grows with the node count](design/fan-out.md)
+- [One memory budget per process](design/memory-budget.md)
+- [Message overhead: packets and thread wake-ups](design/message-overhead.md)
+- [Deadlines and fairness](design/scheduling.md)
+- [Routing around slow nodes](design/slow-nodes.md)
+
+## SQL and clients
+
+- [A transaction's DDL and rows are one catalog command](design/atomic-writes.md)
+- [Client listeners: threads, buffering and shutdown](design/client-listeners.md)
+- [Data tools and event functions](design/data-tools.md)
+- [DELETE selects row ids and rewrites their files](design/delete.md)
+- [Functions: matching PostgreSQL](design/function-semantics.md)
+- [The planner tells the console which columns are a funnel](design/funnel-chart-roles.md)
+- [JSON numbers, Iceberg schema ids and restricted time travel](design/http-and-iceberg-contracts.md)
+- [JSON values beside maps](design/json-values.md)
+- [A relation with several readers is computed once, unless it is repeatable](design/repeated-relations.md)
+- [Resolve names and types before simplifying](design/resolve-before-simplify.md)
+- [Calcite parses; our own binder validates and plans](design/sql-planner.md)
+- [Time types](design/time-types.md)
+- [One catalog command for a transaction](design/transaction-command.md)
+- [DDL in a transaction waits for the commit](design/transactions.md)
+- [Views and grants](design/views-and-grants.md)
+
+## Benchmarks and checks
+
+- [Baseline](design/baseline.md)
+- [Design of the peak benchmark](design/benchmark-design.md)
+- [Row changes, views, cursors and grants, tested through clients](design/client-test-of-statements.md)
+- [The cost of all correctness fixes together](design/cost-of-fixes.md)
+- [Benchmarks of earlier commits](design/earlier-benchmarks.md)
+- [History check with crashes of all Kafka nodes](design/history-check-kafka-crashes.md)
+- [History check with long faults](design/history-check-long-faults.md)
+- [Open leads](design/open-leads.md)
+- [Independent promise check](design/promise-check.md)
+- [Suspected losses that are none](design/restore-and-clock-leads.md)
+- [Locality, routing and general kernels on separate machines](design/separate-machines.md)
+
+## Project structure
+
+- [Merging 451359f](design/merge-of-451359f.md)
+- [Separating the fixes from the refused work](design/refused-work.md)
