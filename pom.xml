@@ -17,6 +17,9 @@
     <module>catalog</module>
     <module>slices</module>
     <module>ingest</module>
+    <module>kafka</module>
+    <module>writer</module>
+    <module>importer</module>
     <module>compaction</module>
     <module>cache</module>
     <module>scan</module>
@@ -88,6 +91,16 @@
         <groupId>org.apache.kafka</groupId>
         <artifactId>kafka-clients</artifactId>
         <version>4.4.0</version>
+      </dependency>
+      <dependency>
+        <groupId>commons-io</groupId>
+        <artifactId>commons-io</artifactId>
+        <version>2.22.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.commons</groupId>
+        <artifactId>commons-lang3</artifactId>
+        <version>3.20.0</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

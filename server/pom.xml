@@ -16,7 +16,12 @@
     </dependency>
     <dependency>
       <groupId>io.loglake</groupId>
-      <artifactId>loglake-ingest</artifactId>
+      <artifactId>loglake-kafka</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.loglake</groupId>
+      <artifactId>loglake-writer</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

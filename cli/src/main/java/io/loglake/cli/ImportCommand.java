@@ -1,9 +1,9 @@
 package io.loglake.cli;
 
+import io.loglake.importer.FileImporter;
+import io.loglake.importer.ImportOptions;
+import io.loglake.importer.ImportOptions.DecimalMark;
 import io.loglake.ingest.SourceTopics;
-import io.loglake.ingest.importer.FileImporter;
-import io.loglake.ingest.importer.ImportOptions;
-import io.loglake.ingest.importer.ImportOptions.DecimalMark;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.ClusterLocation;
 import java.io.IOException;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param endPositions the fingerprints of {@code endOffsets}
  * @param startPositions the fingerprints of {@code startOffsets}
  */
-record DroppedRecords(
+public record DroppedRecords(
     long tableId,
     String topicId,
     Map<Integer, Long> endOffsets,
@@ -30,7 +30,7 @@ record DroppedRecords(
     Map<Integer, SourcePosition> endPositions,
     Map<Integer, SourcePosition> startPositions) {
   /** A value of an earlier version has no fingerprints. */
-  DroppedRecords {
+  public DroppedRecords {
     endPositions = Objects.requireNonNullElse(endPositions, Map.of());
     startPositions = Objects.requireNonNullElse(startPositions, Map.of());
   }
@@ -85,7 +85,7 @@ record DroppedRecords(
         DroppedRecords.class);
   }
 
-  static boolean hasDroppedTable(Catalog catalog, SourceTopics.Topic topic) {
+  public static boolean hasDroppedTable(Catalog catalog, SourceTopics.Topic topic) {
     return catalog.getProperties(getKeyPrefix(topic.name())).values().stream()
         .anyMatch(
             property ->

@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshotId the snapshot from which the value was derived
  */
-record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> positions) {
+public record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> positions) {
   /**
    * Returns no positions unless {@code table}, or a dropped table of its name, has left the topic
    * {@code topicId}.
    */
-  static Map<Integer, SourcePosition> findPositions(
+  public static Map<Integer, SourcePosition> findPositions(
       Catalog catalog, TableDefinition table, String topicId) {
     return readValues(catalog, getKeyPrefix(table.tableId(), topicId))
         .max(Comparator.comparingLong(ReplacedPositions::snapshotId))
@@ -63,7 +63,7 @@ record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> positions
   }
 
   /** {@code positions} must not be empty. */
-  void storePositions(Catalog catalog, long tableId) {
+  public void storePositions(Catalog catalog, long tableId) {
     var property =
         new VersionedProperty<>(
             catalog, getKeyPrefix(tableId, findTopicId()) + snapshotId, ReplacedPositions.class);

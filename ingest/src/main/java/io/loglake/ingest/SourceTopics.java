@@ -108,7 +108,7 @@ public final class SourceTopics implements AutoCloseable {
     this(settings, catalog, Admin::create);
   }
 
-  SourceTopics(
+  public SourceTopics(
       Settings settings, Catalog catalog, Function<Map<String, Object>, Admin> adminFactory) {
     this.adminFactory = adminFactory;
     this.settings = settings;
@@ -258,7 +258,7 @@ public final class SourceTopics implements AutoCloseable {
     }
   }
 
-  Topic getOrCreateTopic(TableDefinition table) {
+  public Topic getOrCreateTopic(TableDefinition table) {
     createTopicIfMissing(table);
     return findTopic(getTopicName(table))
         .orElseThrow(
@@ -268,7 +268,7 @@ public final class SourceTopics implements AutoCloseable {
                     "The topic of table " + table.name() + " is not visible yet; retry"));
   }
 
-  void increasePartitionCount(Topic topic, int partitionCount) {
+  public void increasePartitionCount(Topic topic, int partitionCount) {
     try {
       retryReplicaPlacement(
           () ->
@@ -346,7 +346,7 @@ public final class SourceTopics implements AutoCloseable {
   }
 
   /** Returns false without the DescribeConfigs permission. Readers still detect removed records. */
-  boolean isKnownToBeCompacted(Topic topic) {
+  public boolean isKnownToBeCompacted(Topic topic) {
     return readTopicOptions(topic.name()).getOrDefault("cleanup.policy", "").contains("compact");
   }
 
@@ -432,7 +432,7 @@ public final class SourceTopics implements AutoCloseable {
    * #DEPOSED_LEADER_TIMEOUT_FACTOR} times {@code timeout}, it omits the partition if a broker has
    * the newer epoch. Otherwise the cluster was rolled back, and the offset is right.
    */
-  Map<Integer, Long> listCurrentEndOffsets(
+  public Map<Integer, Long> listCurrentEndOffsets(
       Topic topic, Map<Integer, SourcePosition> positions, Duration timeout) {
     long deadlineNanos =
         System.nanoTime() + timeout.multipliedBy(DEPOSED_LEADER_TIMEOUT_FACTOR).toNanos();

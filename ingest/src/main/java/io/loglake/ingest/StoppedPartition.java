@@ -37,7 +37,7 @@ public record StoppedPartition(int partition, SourcePosition position, String re
     }
   }
 
-  void delete(Catalog catalog, long tableId) {
+  public void delete(Catalog catalog, long tableId) {
     setProperty(catalog, tableId, null);
   }
 

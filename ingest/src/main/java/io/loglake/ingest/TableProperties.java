@@ -17,7 +17,7 @@ public final class TableProperties {
   }
 
   /** Records that RESUME INGEST is about to move source positions, which may skip records. */
-  static void recordResume(Catalog catalog, long tableId) {
+  public static void recordResume(Catalog catalog, long tableId) {
     boolean isRecorded = false;
     while (!isRecorded) {
       isRecorded =

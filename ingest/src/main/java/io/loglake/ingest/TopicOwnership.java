@@ -7,18 +7,18 @@ import org.apache.kafka.common.Uuid;
  * The catalog's record of the topics that LogLake created. A creation is announced before Kafka is
  * called, so that another node can record it after a failure.
  */
-final class TopicOwnership {
+public final class TopicOwnership {
   private static final String OWNED_PREFIX = "ingest/owned_topic/";
   private static final String PENDING_PREFIX = "ingest/pending_topic/";
 
   private final Catalog catalog;
 
-  TopicOwnership(Catalog catalog) {
+  public TopicOwnership(Catalog catalog) {
     this.catalog = catalog;
   }
 
   /** Before version 2.8, Kafka reports the same id for every topic. */
-  static boolean isUniqueId(String topicId) {
+  public static boolean isUniqueId(String topicId) {
     return !topicId.equals(Uuid.ZERO_UUID.toString());
   }
 
@@ -32,11 +32,11 @@ final class TopicOwnership {
     return catalog.getProperties(key).containsKey(key);
   }
 
-  void beginCreation(String topicName) {
+  public void beginCreation(String topicName) {
     catalog.compareAndSetProperty(PENDING_PREFIX + topicName, 0, topicName);
   }
 
-  void recordOwnedTopic(String topicName, String topicId) {
+  public void recordOwnedTopic(String topicName, String topicId) {
     String suffix = isUniqueId(topicId) ? "" : "/" + topicName;
     catalog.compareAndSetProperty(OWNED_PREFIX + topicId + suffix, 0, topicName);
   }

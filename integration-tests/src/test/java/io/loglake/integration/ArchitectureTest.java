@@ -43,11 +43,14 @@ class ArchitectureTest {
       scan:       core format cache engine
       slices:     core rpc format
       ingest:     core rpc format catalog slices
+      kafka:      core rpc catalog ingest
+      writer:     core rpc catalog slices ingest
+      importer:   core format catalog ingest
       compaction: core rpc blob format catalog
       iceberg:    core format catalog
       query:      core rpc catalog engine scan slices
       sql:        core rpc format catalog engine
-      server:     core rpc blob catalog ingest compaction engine query sql iceberg s3
+      server:     core rpc blob catalog ingest kafka writer compaction engine query sql iceberg s3
       """)
   void moduleUsesOnlyItsAllowedModules(String module, String allowedModules) {
     DescribedPredicate<JavaClass> isForbidden =
@@ -73,7 +76,9 @@ class ArchitectureTest {
       org.apache.calcite:   sql
       org.apache.ratis:     catalog
       org.apache.iceberg:   iceberg
-      org.apache.kafka:     ingest server bench cli
+      org.apache.kafka:     ingest kafka writer importer server bench cli
+      kafka:                kafka
+      scala:                kafka
       io.netty:             rpc server
       ch.qos.logback:       server
       org.duckdb:           bench

@@ -2,7 +2,6 @@ package io.loglake.ingest.fetch;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import io.loglake.ingest.RejectionKey;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

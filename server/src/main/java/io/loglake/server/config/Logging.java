@@ -21,7 +21,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
-import io.loglake.ingest.broker.ProducerAuthorizer;
+import io.loglake.kafka.ProducerAuthorizer;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

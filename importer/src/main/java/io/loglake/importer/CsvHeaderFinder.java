@@ -1,0 +1,316 @@
+package io.loglake.importer;
+
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TableSchema;
+import io.loglake.ingest.json.ColumnMatcher;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the headers of a CSV file from its title and its rows, and fails where it cannot. */
+final class CsvHeaderFinder {
+  static final int MAX_TITLE_LINES = 50;
+
+  private static final Pattern NUMBER_OR_TIME = Pattern.compile("\\s*[+-]?\\d[\\d\\s.,:/TZ+-]*");
+  private static final Pattern EMPTY_LINE = Pattern.compile("[\\s,;|\"]*");
+  private static final String COLUMNS_HINT =
+      "; if the file has no header, name its columns with --columns";
+
+  private final InputFile file;
+
+  /** The first is that of a file with one column. */
+  private final List<Character> separators;
+
+  private final List<Column> columns;
+  private final ColumnMatcher<Column> matcher;
+  private final CsvRowEncoder encoder;
+  private final Consumer<String> warningConsumer;
+
+  CsvHeaderFinder(
+      InputFile file,
+      TableSchema schema,
+      @Nullable Character separator,
+      CsvRowEncoder encoder,
+      Consumer<String> warningConsumer) {
+    this.file = file;
+    this.encoder = encoder;
+    this.warningConsumer = warningConsumer;
+    separators =
+        separator != null
+            ? List.of(separator)
+            : file.hasExtension("tsv")
+                ? List.of('\t', ',', ';', '|')
+                : List.of(',', ';', '\t', '|');
+    columns = schema.columns().stream().filter(column -> !column.isHidden()).toList();
+    matcher = new ColumnMatcher<>(columns, column -> column);
+  }
+
+  /**
+   * The separator splits the most {@code lines} into one cell per name. Where the name or an option
+   * suggests commas within cells, fitting over half as many lines makes a candidate, so that a few
+   * irregular lines do not select the comma.
+   */
+  CsvHeader createHeader(ImportOptions options, List<String> lines) {
+    List<String> names = options.columnNames();
+    boolean hasDecimalComma = options.decimalMark() == ImportOptions.DecimalMark.COMMA;
+    ToLongFunction<Character> countMatches =
+        separator ->
+            countMatchingLines(lines, CsvHeader.matchNames(0, separator, names, matcher), options);
+    long maxCount = separators.stream().mapToLong(countMatches).max().orElseThrow();
+    List<Character> candidates = new ArrayList<>(separators);
+    if (names.size() > 1 && maxCount > 0) {
+      long minCount = hasDecimalComma || file.hasExtension("tsv") ? maxCount / 2 + 1 : maxCount;
+      candidates.removeIf(separator -> countMatches.applyAsLong(separator) < minCount);
+      if (candidates.size() > 1
+          && hasDecimalComma
+          && lines.stream()
+              .flatMap(line -> parseLine(line, ',').stream())
+              .noneMatch(cell -> cell.contains(","))) {
+        candidates.remove(Character.valueOf(','));
+      }
+      if (candidates.size() > 1 && !(file.hasExtension("tsv") && candidates.contains('\t'))) {
+        throw file.createError(
+            "the separator may be %s; name it with --separator"
+                .formatted(
+                    candidates.stream()
+                        .map(separator -> separator == '\t' ? "a tab" : "'" + separator + "'")
+                        .collect(Collectors.joining(" or "))));
+      }
+    }
+    return matchHeader(0, candidates.getFirst(), names);
+  }
+
+  /** Returns the header of {@code names}, which are known to be one. */
+  CsvHeader matchHeader(long lineNumber, char separator, List<String> names) {
+    return validateHeader(CsvHeader.matchNames(lineNumber, separator, names, matcher));
+  }
+
+  /** Counts the lines of rows that fit {@code header}, whether or not quotes join lines. */
+  private static long countMatchingLines(
+      List<String> lines, CsvHeader header, ImportOptions options) {
+    char separator = header.separator();
+    boolean allowsLiteralQuotes =
+        separator == '\t' || options.quoting() == ImportOptions.Quoting.NONE;
+    Predicate<List<String>> isRow =
+        cells -> cells.size() >= header.names().size() && header.acceptsCellCount(cells);
+    long joinedCount = 0;
+    try (CSVParser parser = CSVParser.parse(String.join("\n", lines), createFormat(separator))) {
+      for (CSVRecord row : parser) {
+        joinedCount +=
+            isRow.test(row.toList())
+                ? String.join(" ", row).lines().filter(line -> !line.isEmpty()).count()
+                : 0;
+      }
+    } catch (IOException | UncheckedIOException _) {
+      // The lines may end within a quoted cell.
+    }
+    return Math.max(
+        joinedCount,
+        lines.stream()
+            .filter(
+                line ->
+                    isRow.test(parseLine(line, separator))
+                        || (allowsLiteralQuotes && isRow.test(header.splitLine(line))))
+            .count());
+  }
+
+  private static CSVFormat createFormat(char separator) {
+    return CSVFormat.DEFAULT
+        .builder()
+        .setDelimiter(separator)
+        .setIgnoreSurroundingSpaces(true)
+        .get();
+  }
+
+  /** Returns the first of {@code lines} that is a header. */
+  CsvHeader findFirstHeader(List<String> lines) {
+    for (int index = 0; index < lines.size(); index++) {
+      CsvHeader header = parseHeader(index + 1, lines.get(index));
+      List<String> nextLines = lines.subList(index + 1, lines.size());
+      if (header.countKnownColumns() > 1
+          || (header.countKnownColumns() == 1
+              && !isTitle(header, nextLines)
+              && (header.listUnknownNames().isEmpty() || fitsNextLine(header, nextLines)))) {
+        requireNoRow(header);
+        skipTitle(header, lines.subList(0, index));
+        return validateHeader(header);
+      }
+    }
+    throw file.createError(
+        "no header in the first %d lines names a column of the table (%s), separated by %s%s"
+            .formatted(
+                MAX_TITLE_LINES,
+                columns.stream().map(Column::name).collect(Collectors.joining(", ")),
+                separators.size() == 1
+                    ? "--separator"
+                    : "comma, semicolon, tab or | (pass any other as --separator)",
+                COLUMNS_HINT));
+  }
+
+  /** Returns null unless {@code cells} are the header of a concatenated file. */
+  @Nullable CsvHeader findNextHeader(CsvHeader current, List<String> cells, long lineNumber) {
+    int numberCount = 0;
+    for (String cell : cells) {
+      if (!cell.isEmpty() && Character.isDigit(cell.charAt(0)) && !current.names().contains(cell)) {
+        numberCount++;
+      }
+    }
+    // A header with a new name that starts with a digit must have all current columns.
+    if (numberCount > 0
+        && cells.size() - numberCount
+            < current.columns().size() - Collections.frequency(current.columns(), null)) {
+      return null;
+    }
+    CsvHeader next = CsvHeader.matchNames(lineNumber, current.separator(), cells, matcher);
+    if (next.countKnownColumns() == 0) {
+      return null;
+    }
+    Set<String> currentNames = current.normalizeNames();
+    boolean hasAllNames = next.normalizeNames().containsAll(currentNames);
+    boolean hasAllColumns =
+        current.columns().stream().filter(Objects::nonNull).allMatch(next.columns()::contains);
+    if (numberCount > 0 && !hasAllColumns) {
+      return null;
+    }
+    boolean hasMostlyColumns =
+        next.countKnownColumns() > Math.max(1, next.listUnknownNames().size());
+    boolean isValidRow = encoder.isValidRow(current, cells);
+    boolean keepsIndexes = next.keepsColumnIndexesOf(current);
+    // A line that lacks a current column is a header only if its cell count rules out a row.
+    boolean isCompleteHeader =
+        (hasAllNames && (currentNames.size() > 1 || !isValidRow))
+            || (hasAllColumns && current.countKnownColumns() > 1)
+            || ((hasAllColumns || hasMostlyColumns) && !current.acceptsCellCount(cells));
+    if (isCompleteHeader && (keepsIndexes || !isValidRow)) {
+      warningConsumer.accept("line %d is a header, not a row".formatted(lineNumber));
+      return next.names().equals(current.names()) ? next : validateHeader(next);
+    }
+    boolean isInvalidRowWithNames =
+        !isValidRow && (hasAllColumns || !keepsIndexes || !next.listUnknownNames().isEmpty());
+    if ((isCompleteHeader || hasMostlyColumns || isInvalidRowWithNames)
+        && (current.lineNumber() > 0 || (isCompleteHeader && lineNumber == 1))) {
+      throw file.createError(
+          "line %d may be a row or the header of another export; remove the line, split the file there, or remove the first header and pass --columns"
+              .formatted(lineNumber));
+    }
+    if (hasAllColumns || hasMostlyColumns) {
+      warningConsumer.accept(
+          "line %d holds column names, but is read as a row".formatted(lineNumber));
+    }
+    return null;
+  }
+
+  /** Returns whether a line with one column name is the title above a header with more. */
+  private boolean isTitle(CsvHeader candidate, List<String> nextLines) {
+    boolean isAdjacent = true;
+    for (String line : nextLines) {
+      if (parseHeader(0, line).countKnownColumns() > 1) {
+        // A spreadsheet pads a title with empty cells.
+        if (!isAdjacent && candidate.names().contains("")) {
+          throw file.createError(
+              "line %d may be a header or a title; remove the lines above the header"
+                  .formatted(candidate.lineNumber()));
+        }
+        return isAdjacent;
+      }
+      isAdjacent &= EMPTY_LINE.matcher(line).matches();
+    }
+    return false;
+  }
+
+  private static boolean fitsNextLine(CsvHeader header, List<String> nextLines) {
+    return nextLines.stream()
+        .filter(line -> !line.isBlank())
+        .limit(1)
+        .map(line -> parseLine(line, header.separator()))
+        .allMatch(cells -> cells.isEmpty() || header.acceptsCellCount(cells));
+  }
+
+  /** Fails if {@code header} may be a row in which a value equals a column name. */
+  private void requireNoRow(CsvHeader header) {
+    if (isPartial(header)
+        && (header.listUnknownNames().stream().anyMatch(NUMBER_OR_TIME.asMatchPredicate())
+            || (header.countKnownColumns() == 1 && !header.hasNonTextColumn()))) {
+      throw file.createError(
+          "line %d may be a header or a row, because %s is not a column; name the file's columns with --columns"
+              .formatted(header.lineNumber(), header.listUnknownNames().getFirst()));
+    }
+  }
+
+  /** Returns whether {@code header} both lacks a column and has an unknown name. */
+  private boolean isPartial(CsvHeader header) {
+    return header.countKnownColumns() < columns.size() && !header.listUnknownNames().isEmpty();
+  }
+
+  private void skipTitle(CsvHeader header, List<String> lines) {
+    for (int index = 0; index < lines.size(); index++) {
+      List<String> cells = parseLine(lines.get(index), header.separator());
+      long valueCount = cells.stream().filter(cell -> !cell.isBlank()).count();
+      if ((valueCount >= Math.min(2, header.names().size()) && encoder.isValidRow(header, cells))
+          || (valueCount == header.names().size() && isPartial(header))) {
+        throw file.createError(
+            "line %d may be a row, but precedes %s%s"
+                .formatted(index + 1, header.describeSource(), COLUMNS_HINT));
+      }
+    }
+    if (!lines.stream().allMatch(String::isBlank)) {
+      warningConsumer.accept("skipping the lines above " + header.describeSource());
+    }
+  }
+
+  private CsvHeader parseHeader(int lineNumber, String line) {
+    return Collections.max(
+        separators.stream()
+            .map(
+                separator ->
+                    CsvHeader.matchNames(
+                        lineNumber, separator, parseLine(line, separator), matcher))
+            .toList(),
+        Comparator.comparingLong(CsvHeader::countKnownColumns)
+            .thenComparingInt(header -> header.names().size()));
+  }
+
+  /** Returns no cells if a quote is malformed or continues on the next line. */
+  private static List<String> parseLine(String line, char separator) {
+    try (CSVParser parser = CSVParser.parse(line, createFormat(separator))) {
+      return parser.stream().flatMap(CSVRecord::stream).toList();
+    } catch (IOException | UncheckedIOException _) {
+      return List.of();
+    }
+  }
+
+  private CsvHeader validateHeader(CsvHeader header) {
+    if (header.countKnownColumns() == 0) {
+      throw file.createError(header.describeSource() + " names no column of the table");
+    }
+    for (Column column : columns) {
+      int count = Collections.frequency(header.columns(), column);
+      if (count > 1 || (count == 0 && !column.nullable())) {
+        throw file.createError(
+            header.describeSource()
+                + (count > 1
+                    ? " names column " + column.name() + " twice"
+                    : " lacks the NOT NULL column " + column.name()));
+      }
+    }
+    if (!header.listUnknownNames().isEmpty()) {
+      warningConsumer.accept(
+          "ignoring columns that the table lacks: " + String.join(", ", header.listUnknownNames()));
+    }
+    return header;
+  }
+}

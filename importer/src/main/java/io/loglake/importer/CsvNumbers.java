@@ -1,0 +1,181 @@
+package io.loglake.importer;
+
+import static io.loglake.importer.CellNormalizer.describeCell;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Sets;
+import io.loglake.core.table.Column;
+import io.loglake.core.type.TypeKind;
+import io.loglake.importer.ImportOptions.DecimalMark;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites the numbers of one file with a decimal point and without thousands separators, and fails
+ * if a value is in doubt.
+ */
+final class CsvNumbers {
+  private static final Pattern EXPONENT_NUMBER =
+      Pattern.compile("[+-]?\\d++[.,]?(\\d*+)[eE]\\+?(\\d{1,3})");
+  private static final Pattern COMMA_NUMBER =
+      Pattern.compile("[+-]?([1-9]\\d{0,2}(\\.\\d{3}){1,6}|\\d*)(,\\d+)?([eE][+-]?\\d+)?");
+  private static final Pattern POINT_NUMBER =
+      Pattern.compile("[+-]?[\\d,]*\\.\\d+([eE][+-]?\\d+)?");
+  private static final Pattern AMBIGUOUS_POINT_NUMBER =
+      Pattern.compile("[+-]?[1-9]\\d{0,2}\\.\\d{3}([eE][+-]?\\d+)?");
+
+  /** Groups of three digits, or the Indian groups of two before the last three. */
+  private static final Pattern COMMA_GROUPED_NUMBER =
+      Pattern.compile(
+          "[+-]?([1-9]\\d{0,2}(,\\d{3}){0,5}|[1-9]\\d?(,\\d\\d){1,8}),\\d{3}(\\.\\d+)?");
+
+  /** The thousands separators that are never a decimal mark: spaces and apostrophes. */
+  private static final String GROUP_SEPARATORS = " \u00a0\u202f'’";
+
+  private static final CharMatcher GROUP_SEPARATOR = CharMatcher.anyOf(GROUP_SEPARATORS);
+  private static final Pattern SPACE_GROUPED_NUMBER =
+      Pattern.compile("[+-]?[1-9]\\d{0,2}([" + GROUP_SEPARATORS + "]\\d{3}){1,6}([.,]\\d+)?");
+
+  private final InputFile file;
+  private final @Nullable DecimalMark decimalMark;
+  private final Consumer<String> warningConsumer;
+
+  /** Describes each column's first value like 1.250. */
+  private final Map<Column, String> ambiguousPointValues = new LinkedHashMap<>();
+
+  /** Describes each column's first value like 7,250. */
+  private final Map<Column, String> ambiguousCommaValues = new LinkedHashMap<>();
+
+  /** The columns with a value that is a number only if the decimal mark is the comma. */
+  private final Set<Column> commaColumns = Sets.newIdentityHashSet();
+
+  /** The columns with a value that is a number only if the decimal mark is the point. */
+  private final Set<Column> pointColumns = Sets.newIdentityHashSet();
+
+  CsvNumbers(InputFile file, @Nullable DecimalMark decimalMark, Consumer<String> warningConsumer) {
+    this.file = file;
+    this.decimalMark = decimalMark;
+    this.warningConsumer = warningConsumer;
+  }
+
+  /** Returns text that is not a number unchanged. */
+  String normalizeNumber(Column column, String cell, long lineNumber) {
+    String text = removeGroupSeparators(cell);
+    TypeKind kind = column.type().kind();
+    boolean hasExponent = text.indexOf('E') > 0 || text.indexOf('e') > 0;
+    if (hasExponent && kind != TypeKind.DOUBLE && omitsDigits(text)) {
+      throw file.createError(
+          describeCell(column, cell, lineNumber)
+              + " may have been rounded by a spreadsheet; export the column with all digits");
+    }
+    int pointIndex = text.indexOf('.');
+    boolean hasShortFraction = text.length() - pointIndex < ".000".length();
+    if (text.indexOf(',') < 0
+        && (pointIndex < 0 || (hasShortFraction && pointColumns.contains(column)))) {
+      return text;
+    }
+    boolean hasAmbiguousPoint = AMBIGUOUS_POINT_NUMBER.matcher(text).matches();
+    boolean isCommaNumber =
+        COMMA_NUMBER.matcher(text).matches() && !(hasAmbiguousPoint && hasExponent);
+    boolean isCommaGrouped = COMMA_GROUPED_NUMBER.matcher(text).matches();
+    if (!isCommaNumber) {
+      if (isCommaGrouped || POINT_NUMBER.matcher(text).matches()) {
+        addPointValue(column, cell, lineNumber);
+      }
+    } else if (isCommaGrouped) {
+      ambiguousCommaValues.computeIfAbsent(column, _ -> describeCell(column, cell, lineNumber));
+    } else if (!hasAmbiguousPoint) {
+      addCommaValue(column, cell, lineNumber);
+    } else if (kind != TypeKind.INTEGER && kind != TypeKind.BIGINT) {
+      ambiguousPointValues.computeIfAbsent(column, _ -> describeCell(column, cell, lineNumber));
+    } else if (decimalMark == null && text.endsWith(".000")) {
+      throw file.createError(
+          describeCell(column, cell, lineNumber)
+              + " may have a thousands separator; if so, pass --decimal-comma, else --decimal-point");
+    }
+    if (decimalMark == DecimalMark.COMMA) {
+      return isCommaNumber ? convertCommaNumber(text) : cell;
+    }
+    return isCommaGrouped ? text.replace(",", "") : text;
+  }
+
+  /** Fails if the other values of a column do not support the reading of 1.250 or of 7,250. */
+  void validateColumns() {
+    boolean hasDecimalComma = decimalMark == DecimalMark.COMMA;
+    ambiguousPointValues.forEach(
+        (column, description) -> {
+          boolean hasCommas =
+              commaColumns.contains(column)
+                  || (hasDecimalComma && ambiguousCommaValues.containsKey(column));
+          if (hasDecimalComma != hasCommas) {
+            throw file.createError(
+                description
+                    + (hasDecimalComma
+                        ? " may have a decimal point, because the column has no decimal comma; omit --decimal-comma or remove the thousands separators"
+                        : " may have a thousands separator, because the column has commas too; if so, pass --decimal-comma"));
+          }
+        });
+    ambiguousCommaValues.forEach(
+        (column, description) -> {
+          if (decimalMark == null
+              && (!pointColumns.contains(column) || commaColumns.contains(column))) {
+            throw file.createError(
+                description
+                    + " is ambiguous; pass --decimal-point if the comma separates thousands, else --decimal-comma");
+          }
+        });
+  }
+
+  static String findAnyReading(String cell) {
+    String text = removeGroupSeparators(cell);
+    if (COMMA_GROUPED_NUMBER.matcher(text).matches()) {
+      return text.replace(",", "");
+    }
+    return text.contains(",") && COMMA_NUMBER.matcher(text).matches()
+        ? convertCommaNumber(text)
+        : text;
+  }
+
+  private void addPointValue(Column column, String cell, long lineNumber) {
+    if (decimalMark == DecimalMark.COMMA) {
+      throw file.createError(
+          describeCell(column, cell, lineNumber)
+              + " has a decimal point or commas between thousands, which contradicts --decimal-comma");
+    }
+    pointColumns.add(column);
+  }
+
+  private void addCommaValue(Column column, String cell, long lineNumber) {
+    if (commaColumns.add(column)) {
+      String problem =
+          describeCell(column, cell, lineNumber)
+              + " has a decimal comma or points between thousands";
+      if (decimalMark == DecimalMark.POINT) {
+        throw file.createError(problem + ", which contradicts --decimal-point");
+      }
+      if (decimalMark == null) {
+        warningConsumer.accept(problem + "; such numbers need --decimal-comma");
+      }
+    }
+  }
+
+  private static String removeGroupSeparators(String text) {
+    return GROUP_SEPARATOR.matchesAnyOf(text) && SPACE_GROUPED_NUMBER.matcher(text).matches()
+        ? GROUP_SEPARATOR.removeFrom(text)
+        : text;
+  }
+
+  private static String convertCommaNumber(String text) {
+    return text.replace(".", "").replace(',', '.');
+  }
+
+  private static boolean omitsDigits(String text) {
+    Matcher matcher = EXPONENT_NUMBER.matcher(text);
+    return matcher.matches() && Integer.parseInt(matcher.group(2)) > matcher.group(1).length();
+  }
+}

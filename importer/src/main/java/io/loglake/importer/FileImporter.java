@@ -1,0 +1,233 @@
+package io.loglake.importer;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.ingest.CheckpointWriter;
+import io.loglake.ingest.SourceTopics;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.ConcurrentModificationException;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/**
+ * Loads files into a table, each record exactly once, and returns once a catalog backup holds them.
+ * It reads every file before it commits anything, so a file that cannot be read imports nothing.
+ */
+public final class FileImporter {
+  private static final Duration PART_DURATION = Duration.ofSeconds(5);
+  private static final Duration MAX_STALL = Duration.ofMinutes(5);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final Catalog catalog;
+  private final ObjectStore store;
+  private final KafkaImportMigration migration;
+  private final ImportReporter reporter;
+  private final Duration maxPartDuration;
+
+  /**
+   * The counts of the files' records, all of which are committed.
+   *
+   * @param savedCount the rows that this call added
+   * @param rejectedCount the records that are in {@code system.rejected_records} only
+   * @param alreadyLoadedCount the rows that an earlier or concurrent import added
+   */
+  public record Result(long savedCount, long rejectedCount, long alreadyLoadedCount) {}
+
+  /**
+   * {@code messageConsumer} receives progress, warnings and the first reasons for rejection. {@code
+   * topics} is used only for the unfinished imports of earlier versions.
+   */
+  public FileImporter(
+      Catalog catalog, ObjectStore store, SourceTopics topics, Consumer<String> messageConsumer) {
+    this(catalog, store, topics, messageConsumer, PART_DURATION);
+  }
+
+  /** Each commit holds the records that were read within {@code maxPartDuration}. */
+  FileImporter(
+      Catalog catalog,
+      ObjectStore store,
+      SourceTopics topics,
+      Consumer<String> messageConsumer,
+      Duration maxPartDuration) {
+    this.catalog = catalog;
+    this.store = store;
+    this.maxPartDuration = maxPartDuration;
+    migration = new KafkaImportMigration(catalog, topics);
+    reporter = new ImportReporter(messageConsumer);
+  }
+
+  public Result importFiles(String tableName, List<Path> paths, ImportOptions options)
+      throws IOException, InterruptedException {
+    TableDefinition table = findTable(tableName).getDefinition();
+    List<Path> temporaryFiles = new ArrayList<>();
+    try {
+      List<InputFile> inputs = new ArrayList<>();
+      for (Path path : paths) {
+        inputs.add(new InputFile(path.toString(), makeRereadable(path, temporaryFiles), options));
+      }
+      return importWithRetries(table, inputs, options.importId());
+    } finally {
+      for (Path file : temporaryFiles) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** Copies a pipe to a temporary file. */
+  private static Path makeRereadable(Path path, List<Path> temporaryFiles) throws IOException {
+    if (!Files.isReadable(path) || Files.isDirectory(path)) {
+      throw new LogLakeException(ErrorCode.INVALID_PARAMETER_VALUE, path + ": not a readable file");
+    }
+    if (Files.isRegularFile(path)) {
+      return path;
+    }
+    temporaryFiles.add(Files.createTempFile("loglake-import-", ""));
+    try (InputStream input = Files.newInputStream(path);
+        OutputStream output = Files.newOutputStream(temporaryFiles.getLast())) {
+      input.transferTo(output);
+    }
+    return temporaryFiles.getLast();
+  }
+
+  private Result importWithRetries(
+      TableDefinition initialTable, List<InputFile> inputs, String importId)
+      throws InterruptedException {
+    TableDefinition table = initialTable;
+    List<CheckedFile> files = checkFiles(table, inputs);
+    SavedRowCounter savedRows = new SavedRowCounter(reporter);
+    Duration partDuration = maxPartDuration;
+    long stallCommitCount = -1;
+    long stallStartNanos = 0;
+    while (true) {
+      try {
+        ImportHistory history = new ImportHistory(catalog, table, importId);
+        if (!ImportPart.hasSameConversion(table, history.getTable().getDefinition())) {
+          table = history.getTable().getDefinition();
+          files = checkFiles(table, inputs);
+        }
+        return loadFiles(files, history, partDuration, savedRows);
+      } catch (ConcurrentModificationException conflict) {
+        reporter.reportOnce(conflict.getMessage() + "; reading the files again");
+      } catch (LogLakeException failure) {
+        switch (failure.getErrorCode()) {
+          // A file of the part has outlasted catalog.upload_timeout.
+          case SERIALIZATION_FAILURE -> partDuration = partDuration.dividedBy(2);
+          case UNAVAILABLE, OVERLOADED -> {}
+          case DISK_FULL -> throw createResumableError(failure);
+          default -> throw failure;
+        }
+        if (stallCommitCount != savedRows.getCommitCount()) {
+          stallCommitCount = savedRows.getCommitCount();
+          stallStartNanos = System.nanoTime();
+        } else if (System.nanoTime() - stallStartNanos > MAX_STALL.toNanos()) {
+          throw createResumableError(failure);
+        }
+        reporter.reportProgress(() -> "Retrying: " + failure.getMessage());
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private static LogLakeException createResumableError(LogLakeException cause) {
+    return new LogLakeException(
+        cause.getErrorCode(),
+        "The import is unfinished; repeat the command to resume it: " + cause.getMessage(),
+        cause);
+  }
+
+  /** A file is compared exactly only with the shorter files that precede it in the result. */
+  private List<CheckedFile> checkFiles(TableDefinition table, List<InputFile> inputs) {
+    return inputs.stream()
+        .map(input -> CheckedFile.checkFile(input, table, reporter))
+        .sorted(Comparator.comparingInt(CheckedFile::getRecordCount))
+        .toList();
+  }
+
+  private Result loadFiles(
+      List<CheckedFile> files,
+      ImportHistory history,
+      Duration partDuration,
+      SavedRowCounter savedRows) {
+    ListMultimap<String, CheckedFile> filesByKey = LinkedListMultimap.create();
+    for (CheckedFile file : files) {
+      List<ImportHistory.Entry> entries = history.registerFile(file, reporter);
+      for (ImportHistory.Entry entry : entries) {
+        migration.migrateState(history.getTable(), file, entry);
+        if (filesByKey.containsKey(entry.key())) {
+          reporter.reportOnce(
+              "%s: repeats the content of %s, which is loaded once"
+                  .formatted(
+                      file.getInput().getName(),
+                      filesByKey.get(entry.key()).getFirst().getInput().getName()));
+        }
+        filesByKey.put(entry.key(), file);
+      }
+      if (!savedRows.hasStartedCommit()) {
+        reportEarlierImports(file, entries.stream().map(ImportHistory.Entry::state).toList());
+      }
+    }
+    ImportAttempt attempt =
+        new ImportAttempt(
+            catalog,
+            store,
+            history.getTable().getDefinition(),
+            history::requireCurrentStates,
+            partDuration,
+            savedRows);
+    long rejectedCount = 0;
+    for (String key : filesByKey.keySet()) {
+      List<CheckedFile> copies = filesByKey.get(key);
+      rejectedCount +=
+          (long) copies.size() * attempt.loadRecords(copies.getFirst(), history.readEntry(key));
+    }
+    attempt.commitPart();
+    long rowCount = files.stream().mapToLong(CheckedFile::getRecordCount).sum() - rejectedCount;
+    // A row is committed twice if a restore of an older backup removed it in between.
+    long savedCount = Math.min(savedRows.getRowCount(), rowCount);
+    return new Result(savedCount, rejectedCount, rowCount - savedCount);
+  }
+
+  private void reportEarlierImports(CheckedFile file, List<ImportState> states) {
+    String name = file.getInput().getName();
+    long committedCount =
+        states.stream()
+            .mapToLong(state -> state.committed().nextIndex() - state.content().startIndex())
+            .sum();
+    if (committedCount == 0) {
+      return;
+    }
+    reporter.reportOnce(
+        states.stream().anyMatch(state -> state.hasRecordsToLoad(file))
+            ? "%s: resuming; an earlier import committed %,d of its %,d records"
+                .formatted(name, committedCount, file.getRecordCount())
+            : "%s: already loaded, from %s; %s"
+                .formatted(name, states.getLast().content().fileName(), ImportHistory.NEW_ID_HINT));
+  }
+
+  private TableSnapshot findTable(String name) {
+    try (CatalogSnapshot snapshot =
+        CheckpointWriter.retryWhileUnavailable("catalog read", catalog::openLatestSnapshot)) {
+      return snapshot
+          .findTable(name)
+          .or(() -> snapshot.findTable(name.toLowerCase(Locale.ROOT)))
+          .orElseThrow(
+              () ->
+                  new LogLakeException(ErrorCode.UNDEFINED_TABLE, "Table does not exist: " + name));
+    }
+  }
+}

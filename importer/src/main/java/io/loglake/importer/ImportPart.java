@@ -1,0 +1,139 @@
+package io.loglake.importer;
+
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.Checkpoint;
+import io.loglake.catalog.DefinitionBatch;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.format.RowInsertion;
+import io.loglake.ingest.VersionedProperty;
+import io.loglake.ingest.json.RecordConverter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.ConcurrentModificationException;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * One atomic commit: records of one or more files, and the {@link ImportState}s that count them.
+ */
+final class ImportPart {
+  /** A longer record is rejected, and only this much of it is stored. */
+  private static final int MAX_PAYLOAD_BYTES = 16 << 20;
+
+  /** Bounds the size of the catalog command. */
+  private static final int MAX_STATE_COUNT = 64;
+
+  private final Catalog catalog;
+  private final TableDefinition table;
+  private final RecordConverter converter;
+  private final RowInsertion insertion;
+  private final String commitId = UUID.randomUUID().toString();
+  private final List<StateChange> stateChanges = new ArrayList<>();
+  private boolean hasRecords;
+  private long startNanos;
+  private long arrivalMillis;
+  private long rowCount;
+
+  private record StateChange(String key, String expectedValue, String value) {}
+
+  ImportPart(Catalog catalog, ObjectStore store, TableDefinition table) {
+    this.catalog = catalog;
+    this.table = table;
+    converter = new RecordConverter(table);
+    insertion =
+        new RowInsertion(
+            table.schema(),
+            store,
+            catalog::reserveId,
+            () -> catalog.allocateFilePath(table.tableId()));
+  }
+
+  /** Returns whether every record becomes the same row under both definitions. */
+  static boolean hasSameConversion(TableDefinition first, TableDefinition second) {
+    return first.schema().equals(second.schema())
+        && Checkpoint.computeParsingFingerprint(first)
+            == Checkpoint.computeParsingFingerprint(second);
+  }
+
+  String getCommitId() {
+    return commitId;
+  }
+
+  boolean isFull(Duration maxDuration) {
+    return stateChanges.size() >= MAX_STATE_COUNT
+        || (hasRecords && System.nanoTime() - startNanos >= maxDuration.toNanos());
+  }
+
+  void addRecord(byte[] record) {
+    if (!hasRecords) {
+      hasRecords = true;
+      startNanos = System.nanoTime();
+      arrivalMillis = System.currentTimeMillis();
+    }
+    converter.addRecord(record, 0, Math.min(record.length, MAX_PAYLOAD_BYTES), 0, 0, arrivalMillis);
+    if (converter.isFull()) {
+      insertConvertedRecords();
+    }
+  }
+
+  /** Returns the value that the property {@code key} has after the commit. */
+  String setState(String key, String expectedValue, ImportState state) {
+    stateChanges.add(new StateChange(key, expectedValue, VersionedProperty.encode(state)));
+    return stateChanges.getLast().value();
+  }
+
+  /** Returns how many of the added records are rows, and not rejected. */
+  long countRows() {
+    insertConvertedRecords();
+    return rowCount;
+  }
+
+  /**
+   * Returns once a catalog backup holds this part and all earlier commits. Throws {@link
+   * ConcurrentModificationException} if a state or the table's definition has changed.
+   */
+  void commitRecords(Consumer<DefinitionBatch> precondition) {
+    insertConvertedRecords();
+    RowInsertion.Files files = insertion.finishFiles();
+    catalog.changeDefinitions(
+        batch -> {
+          precondition.accept(batch);
+          if (batch
+              .findTable(table.tableId())
+              .filter(latest -> hasSameConversion(table, latest))
+              .isEmpty()) {
+            throw new ConcurrentModificationException("The table was altered or dropped");
+          }
+          for (StateChange change : stateChanges) {
+            if (!batch.findProperty(change.key()).equals(Optional.of(change.expectedValue()))) {
+              throw new ConcurrentModificationException(
+                  "Another import of the same file has committed");
+            }
+            batch.setProperty(change.key(), change.value());
+          }
+          if (hasRecords) {
+            batch.changeFiles(
+                new Catalog.FileChange(
+                    table,
+                    TableChange.Operation.INSERT,
+                    List.of(),
+                    files.dataFiles(),
+                    List.of(),
+                    files.rejectedFiles()));
+          } else {
+            batch.requireBackup();
+          }
+        });
+  }
+
+  private void insertConvertedRecords() {
+    RecordConverter.Batches batches = converter.takeBatches();
+    rowCount += batches.rows().rowCount();
+    insertion.addRows(batches.rows());
+    insertion.addRejectedRows(batches.rejectedRows());
+  }
+}

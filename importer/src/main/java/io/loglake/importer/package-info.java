@@ -1,0 +1,5 @@
+/**
+ * {@code loglake import}: reads JSON, CSV and text files, and commits their rows together with the
+ * import's progress.
+ */
+package io.loglake.importer;

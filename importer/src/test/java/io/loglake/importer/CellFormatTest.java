@@ -1,0 +1,264 @@
+package io.loglake.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.catalog.Catalog.ColumnDefinition;
+import io.loglake.catalog.LocalCatalog;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Vectors;
+import io.loglake.importer.ImportOptions.DateOrder;
+import io.loglake.importer.ImportOptions.DecimalMark;
+import io.loglake.importer.ImportOptions.Format;
+import io.loglake.ingest.json.RecordConverter;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Separators, backslash escapes, and the numbers and dates of spreadsheets. */
+class CellFormatTest {
+  private static final TableDefinition TABLE =
+      new LocalCatalog()
+          .createTable(
+              "orders",
+              List.of(
+                  new ColumnDefinition("id", DataType.BIGINT, true),
+                  new ColumnDefinition("note", DataType.VARCHAR, true),
+                  new ColumnDefinition("amount", DataType.DOUBLE, true),
+                  new ColumnDefinition("day", DataType.DATE, true),
+                  new ColumnDefinition("at", DataType.TIMESTAMP, true)),
+              Map.of());
+
+  private final List<String> warnings = new ArrayList<>();
+  @TempDir private Path directory;
+  private Format format;
+  private String nullText = "";
+  private DecimalMark decimalMark;
+  private DateOrder dateOrder;
+  private List<String> columnNames = List.of();
+  private Character separator;
+
+  @Test
+  void separatorOptionSelectsAmongSeveralThatFit() throws IOException {
+    columnNames = List.of("id", "note");
+    assertThatThrownBy(() -> readColumn("note", "4,a=1;b=2;\n"))
+        .hasMessageContaining("--separator");
+
+    separator = ',';
+
+    assertThat(readColumn("note", "4,a=1;b=2;\n")).containsExactly("a=1;b=2;");
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {'~', ' ', '\1'})
+  void readsAnyOtherSeparator(char character) throws IOException {
+    separator = character;
+
+    assertThat(readColumn("note", "id_amount_note\n1__a,b\n".replace('_', character)))
+        .containsExactly("a,b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void decodesTheEscapesOfTheTextFormat(String lineBreak) throws IOException {
+    format = Format.TEXT;
+    String text =
+        String.join(
+            lineBreak,
+            "id\tnote",
+            "1\t\\N",
+            "\\N\t",
+            "3\t\\\\N",
+            "4\t\"a\\tb\\r\\n\\b\\f\\v\"",
+            "5\tD:\\\\new\\\\",
+            "6\t\\303\\xa9\\101\\xg it\\'s \\$1",
+            "7\ta\\\tb\\\nc",
+            "\\.",
+            "");
+
+    assertThat(readColumn("note", text))
+        .containsExactly(
+            null, "", "\\N", "\"a\tb\r\n\b\f\13\"", "D:\\new\\", "éAxg it's $1", "a\tb\nc");
+  }
+
+  @Test
+  void decodesALongSequenceOfByteEscapes() throws IOException {
+    format = Format.TEXT;
+
+    assertThat(readColumn("note", "note\n" + "\\303\\xa9".repeat(50_000)))
+        .containsExactly("é".repeat(50_000));
+  }
+
+  @Test
+  void readsAnEmptyLineOfOneTextColumnAsARow() throws IOException {
+    format = Format.TEXT;
+    columnNames = List.of("note");
+
+    assertThat(readColumn("note", "note\n\n\\N\n")).containsExactly("note", "", null);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " -> ",
+      value = {
+        "1|a|b -> line 2 has 3 cells",
+        "1|a\\ -> line 2 ends within an escape",
+        "1|\\xff -> not valid UTF-8",
+        "\\./1|a -> line 3 follows the end marker",
+        "1|a/id|note -> line 3 repeats the header"
+      })
+  void refusesMalformedText(String rows, String expectedMessage) {
+    format = Format.TEXT;
+    separator = '|';
+
+    assertThatThrownBy(() -> readColumn("note", "id|note\n" + rows.replace('/', '\n')))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\N", "left\\tright", "D:\\\\logs"})
+  void refusesPossibleEscapesUnlessTheFormatIsGiven(String cell) throws IOException {
+    String text = "id\tnote\n1\t" + cell;
+    assertThatThrownBy(() -> readColumn("note", text))
+        .hasMessageContainingAll("line 2", "--format text", "--format csv");
+
+    format = Format.CSV;
+
+    assertThat(readColumn("note", text)).containsExactly(cell);
+  }
+
+  @Test
+  void keepsBackslashesThatNoExportWritesAsEscapes() throws IOException {
+    assertThat(readColumn("note", "id\tnote\n1\tD:\\temp\n2\tD:\\logs\n"))
+        .containsExactly("D:\\temp", "D:\\logs");
+    assertThat(readColumn("note", "id,note\n1,D:\\temp\n")).containsExactly("D:\\temp");
+  }
+
+  @Test
+  void nullOptionCoversOnlyTheNullEscape() throws IOException {
+    nullText = "\\N";
+
+    assertThat(readColumn("note", "id\tnote\n1\t\\N\n2\ta\n")).containsExactly(null, "a");
+    assertThatThrownBy(() -> readColumn("note", "id\tnote\n1\t\\N\n2\ta\\tb\n"))
+        .hasMessageContainingAll("line 3", "--format text");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      12,480.75/2,000,150/-1,23,456 |       | [12480.75, 2000150.0, -123456.0]
+      7,250/1.250/3.5               |       | [7250.0, 1.25, 3.5]
+      12 480.75/1'250.125           |       | [12480.75, 1250.125]
+      7,250/1.250                   | POINT | [7250.0, 1.25]
+      7,250/1.250/12 480,75         | COMMA | [7.25, 1250.0, 12480.75]
+      """)
+  void readsThousandsSeparators(String cells, DecimalMark mark, String expectedValues)
+      throws IOException {
+    decimalMark = mark;
+
+    assertThat(readAmounts(cells)).hasToString(expectedValues);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      7,250/12      |       | line 2: 7,250 in column amount is ambiguous; pass --decimal-point
+      7,250/1.250   |       | ambiguous
+      7,250/n.a     |       | ambiguous
+      7,250/3.5/3,5 |       | ambiguous
+      3,5           | POINT | contradicts --decimal-point
+      2,000,150     | COMMA | contradicts --decimal-comma
+      """)
+  void refusesANumberInDoubt(String cells, DecimalMark mark, String expectedMessage) {
+    decimalMark = mark;
+
+    assertThatThrownBy(() -> readAmounts(cells)).hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void namesTheOptionForARejectedDecimalComma() throws IOException {
+    assertThat(readAmounts("3,5/1,2,3/4")).containsExactly(4.0);
+    assertThat(warnings).singleElement().asString().contains("line 2: 3,5", "--decimal-comma");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "8/23/2026,,2026-08-23",
+    "23.08.2026,,2026-08-23",
+    "8-8-2026,,2026-08-08",
+    "08/03/2026,MDY,2026-08-03",
+    "08/03/2026,DMY,2026-03-08"
+  })
+  void readsADateThatEndsWithTheYear(String cell, DateOrder order, LocalDate expected)
+      throws IOException {
+    dateOrder = order;
+
+    assertThat(readColumn("day", "day\n" + cell)).containsExactly(expected.toEpochDay());
+    assertThat(readColumn("at", "at\n" + cell + " 7:15 PM"))
+        .containsExactly(Instant.parse(expected + "T19:15:00Z").toEpochMilli());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"08/03/2026,,--date-order mdy", "8/23/2026,DMY,contradicts --date-order dmy"})
+  void refusesADateInDoubt(String cell, DateOrder order, String expectedMessage) {
+    dateOrder = order;
+
+    assertThatThrownBy(() -> readColumn("day", "day\n" + cell))
+        .hasMessageContainingAll("line 2: " + cell, expectedMessage);
+  }
+
+  @Test
+  void doesNotSkipARowWithSpreadsheetValuesAsATitle() {
+    assertThatThrownBy(() -> readColumn("day", "8/3/2026;12,480.75\nday;amount\n8/23/2026;1\n"))
+        .hasMessageContaining("line 1 may be a row");
+  }
+
+  private List<Object> readAmounts(String cells) throws IOException {
+    return readColumn("amount", "id;amount\n1;" + cells.replace("/", "\n1;"));
+  }
+
+  private List<Object> readColumn(String name, String text) throws IOException {
+    ImportOptions options =
+        new ImportOptions(
+            format,
+            StandardCharsets.UTF_8,
+            nullText,
+            decimalMark,
+            dateOrder,
+            columnNames,
+            separator,
+            null,
+            "");
+    RecordConverter converter = new RecordConverter(TABLE);
+    new InputFile("input", Files.writeString(directory.resolve("input"), text), options)
+        .readRecords(
+            TABLE,
+            (record, _) -> converter.addRecord(record, 0, record.length, 0, 0, 0),
+            warnings::add);
+    List<Column> columns = TABLE.schema().columns();
+    int columnIndex = columns.stream().map(Column::name).toList().indexOf(name);
+    return Vectors.toRows(
+            columns.stream().map(Column::type).toList(), converter.takeBatches().rows())
+        .stream()
+        .map(row -> row.get(columnIndex))
+        .toList();
+  }
+}

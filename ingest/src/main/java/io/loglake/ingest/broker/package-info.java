@@ -1,2 +1,0 @@
-/** Runs the bundled Apache Kafka, and recovers it from a lost or rolled-back disk. */
-package io.loglake.ingest.broker;

@@ -1,2 +1,0 @@
-/** The writer role: assigns source partitions, reads them and commits checkpoints. */
-package io.loglake.ingest.writer;

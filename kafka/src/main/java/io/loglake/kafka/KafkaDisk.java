@@ -1,0 +1,98 @@
+package io.loglake.kafka;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Collection;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** The file system of a Kafka node's data directory. */
+class KafkaDisk {
+  /** Above {@code blob.min_free_space}, so that a backlog leaves a shared disk able to save it. */
+  private static final long MAX_RESERVE_BYTES = 1L << 30;
+
+  private static final int MIN_RUNNING_BYTES = 4 << 20;
+  private static final long MIN_SEGMENT_BYTES = 64 << 10;
+
+  private final Path directory;
+  private final Path ballastFile;
+
+  KafkaDisk(Path directory) {
+    this.directory = directory;
+    ballastFile = directory.resolve("ballast");
+  }
+
+  long getUsableBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
+  long getTotalBytes() {
+    return directory.toFile().getTotalSpace();
+  }
+
+  /** Overwrites one byte durably. Blocks while the disk hangs. */
+  void writeProbe() throws IOException {
+    Files.write(
+        directory.resolve("probe"),
+        new byte[1],
+        StandardOpenOption.CREATE,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DSYNC);
+  }
+
+  /** Returns whether only the reserve is left, which is for replication, metadata and trimming. */
+  final boolean isFull() {
+    return getUsableBytes() < getReserveBytes();
+  }
+
+  /** Returns whether replication has used half of the reserve. */
+  final boolean isReserveExhausted() {
+    return getUsableBytes() < getReserveBytes() / 2;
+  }
+
+  final boolean isNearlyFull() {
+    return getUsableBytes() < 2 * getReserveBytes();
+  }
+
+  /** Returns whether Kafka can start, for which this deletes the ballast file if necessary. */
+  final boolean ensureSpaceToStart() throws IOException {
+    if (getUsableBytes() < MIN_RUNNING_BYTES) {
+      Files.deleteIfExists(ballastFile);
+    }
+    return getUsableBytes() >= MIN_RUNNING_BYTES;
+  }
+
+  /** Sets space aside with which Kafka can start and trim after the reserve was used up. */
+  final void createBallast() throws IOException {
+    if (!isFull() && !Files.exists(ballastFile)) {
+      byte[] content = new byte[2 * MIN_RUNNING_BYTES];
+      ThreadLocalRandom.current().nextBytes(content);
+      Files.write(ballastFile, content);
+    }
+  }
+
+  /**
+   * Trimming never frees the segment with a log's last record. Rolls segments early, so that those
+   * take a quarter of the space at most.
+   */
+  final void rollLargeSegments(Collection<UnifiedLog> logs) throws IOException {
+    long usableBytes = getUsableBytes();
+    long segmentCount = 4L * logs.size();
+    if (usableBytes >= segmentCount * BrokerProperties.SEGMENT_BYTES) {
+      return;
+    }
+    long capacityBytes = usableBytes + logs.stream().mapToLong(UnifiedLog::size).sum();
+    for (UnifiedLog log : logs) {
+      if (log.activeSegment().size()
+          > Math.max(MIN_SEGMENT_BYTES, (capacityBytes - getReserveBytes()) / segmentCount)) {
+        log.roll();
+      }
+    }
+  }
+
+  private long getReserveBytes() {
+    return Math.min(MAX_RESERVE_BYTES, getTotalBytes() / 5);
+  }
+}

@@ -1,0 +1,135 @@
+package io.loglake.kafka;
+
+import io.loglake.kafka.log.LogWitness;
+import io.loglake.kafka.patch.MarkerRetainingBroker;
+import io.loglake.kafka.patch.TransactionStartTimes;
+import io.loglake.kafka.patch.ValidatingReplicaManager;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import kafka.server.BrokerServer;
+import kafka.server.ControllerServer;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
+import kafka.server.Server;
+import kafka.server.SharedServer;
+import kafka.server.StandardFaultHandlerFactory;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.metadata.BrokerState;
+import org.apache.kafka.raft.QuorumConfig;
+import org.apache.kafka.server.ProcessRole;
+import org.apache.kafka.server.ServerSocketFactory;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of Kafka in this process. Unlike {@code KafkaRaftServer}, it starts the controller apart
+ * from the broker, bounds the shutdown and exposes the local metadata.
+ */
+final class KafkaInstance implements AutoCloseable {
+  /** Without a controller majority, Kafka would wait five minutes to hand over its partitions. */
+  private static final Duration CONTROLLED_SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
+
+  private final SharedServer sharedServer;
+  private final BrokerServer broker;
+  private final @Nullable ControllerServer controller;
+  private volatile boolean isControllerRunning;
+  private volatile boolean isBrokerRunning;
+  private long endOffsetSum;
+
+  KafkaInstance(
+      KafkaConfig configuration,
+      LogWitness witness,
+      ValidatingReplicaManager.LogValidator logValidator) {
+    var storage =
+        KafkaRaftServer.initializeLogDirs(
+            configuration, LoggerFactory.getLogger(KafkaRaftServer.class), "");
+    sharedServer =
+        new SharedServer(
+            configuration,
+            storage._1(),
+            Time.SYSTEM,
+            Server.initializeMetrics(
+                configuration, Time.SYSTEM, storage._1().clusterId().orElseThrow()),
+            CompletableFuture.completedFuture(
+                QuorumConfig.parseVoterConnections(configuration.quorumConfig().voters())),
+            List.of(),
+            new StandardFaultHandlerFactory(),
+            ServerSocketFactory.INSTANCE);
+    broker = new MarkerRetainingBroker(sharedServer, witness, logValidator);
+    controller =
+        configuration.processRoles().contains(ProcessRole.ControllerRole)
+            ? new ControllerServer(sharedServer, KafkaRaftServer.configSchema(), storage._2())
+            : null;
+  }
+
+  /** Starts the controller, if this node has one. */
+  void startController() {
+    if (controller != null) {
+      controller.startup();
+      isControllerRunning = true;
+    }
+  }
+
+  /** Returns once the broker serves, which needs a controller majority. */
+  void startBroker(BooleanSupplier hasSpaceForRecords) {
+    broker.startup();
+    ((ProducerAuthorizer) broker.authorizerPlugin().get().get()).setSpaceCheck(hasSpaceForRecords);
+    isBrokerRunning = true;
+  }
+
+  /** Makes a {@link #startBroker} call that waits for the controllers throw. */
+  void cancelBrokerStart() {
+    if (!isBrokerRunning && broker.brokerState() == BrokerState.STARTING) {
+      broker.lifecycleManager().beginShutdown();
+    }
+  }
+
+  boolean isBrokerRunning() {
+    return isBrokerRunning;
+  }
+
+  /** Returns the running broker's metadata, which is newer than this run's registration. */
+  Optional<KafkaMetadata> findBrokerMetadata() {
+    return isBrokerRunning
+        ? Optional.of(new KafkaMetadata(broker.metadataCache().getImage()))
+        : Optional.empty();
+  }
+
+  Optional<ControllerServer> findActiveController() {
+    return Optional.ofNullable(controller)
+        .filter(server -> isControllerRunning && server.controller().isActive());
+  }
+
+  /** Returns whether requests hold all their memory, and no log grew since the previous call. */
+  boolean areRequestsStalled() {
+    long previousSum = endOffsetSum;
+    endOffsetSum = getLogs().stream().mapToLong(UnifiedLog::logEndOffset).sum();
+    return endOffsetSum == previousSum && broker.socketServer().memoryPool().isOutOfMemory();
+  }
+
+  void resetFutureTransactionStarts() {
+    TransactionStartTimes.resetFutureStarts(broker);
+  }
+
+  Set<UnifiedLog> getLogs() {
+    return isBrokerRunning ? broker.logManager().allLogs() : Set.of();
+  }
+
+  @Override
+  public void close() {
+    isBrokerRunning = false;
+    isControllerRunning = false;
+    try {
+      broker.shutdown(CONTROLLED_SHUTDOWN_TIMEOUT);
+    } finally {
+      if (controller != null) {
+        controller.shutdown();
+      }
+    }
+  }
+}

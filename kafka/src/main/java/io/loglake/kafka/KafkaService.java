@@ -1,0 +1,501 @@
+package io.loglake.kafka;
+
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.catalog.Catalog;
+import io.loglake.core.BackgroundThreads;
+import io.loglake.core.Futures;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.ingest.ClockStepDetector;
+import io.loglake.ingest.KafkaRegistry;
+import io.loglake.ingest.SourceTopics;
+import io.loglake.ingest.VersionedProperty;
+import io.loglake.kafka.log.LogDirectory;
+import io.loglake.kafka.log.LogRepair;
+import io.loglake.kafka.log.LogTailRecovery;
+import io.loglake.kafka.log.LogWitness;
+import io.loglake.kafka.log.ReplicaRecovery;
+import io.loglake.kafka.log.SegmentFiles;
+import io.loglake.kafka.log.TransactionIndexRepair;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcServer;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import kafka.server.KafkaConfig;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.internals.Exit;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@code kafka} role: an Apache Kafka broker in this process, and on up to three nodes a
+ * controller. Kafka is stopped, without the other roles, while this node cannot serve it.
+ */
+public final class KafkaService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaService.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(50);
+
+  /** One thread per task, because a task may block on the disk, the catalog or a peer. */
+  private static final int TASK_COUNT = 9;
+
+  private final NodeContext context;
+  private final Catalog catalog;
+  private final Duration checkInterval;
+  private final KafkaDisk disk;
+  private final SourceTopics topics;
+  private final VersionedProperty<KafkaRegistry> registryProperty;
+  private final ReplicaCatchUp catchUp;
+  private final LogDirectory logDirectory;
+  private final BrokerRegistration registration;
+  private final DiskGeneration generation;
+  private final ReplicaRecovery recovery;
+  private final LogTailRecovery tailRecovery;
+  private final LogWitness witness;
+  private final DiskVerification verification;
+  private final LogRepair repair;
+  private final BrokerHealth health;
+  private final ScheduledExecutorService executor =
+      Executors.newScheduledThreadPool(
+          TASK_COUNT, Thread.ofPlatform().daemon().name("kafka-maintenance-", 0).factory());
+  private final Thread supervisor =
+      Thread.ofPlatform().daemon().name("kafka-supervisor").unstarted(this::superviseKafka);
+  private final CompletableFuture<Void> firstStart = new CompletableFuture<>();
+  private volatile @Nullable Run run;
+  private volatile boolean isReplicated;
+  private volatile boolean isClosed;
+
+  private record Run(
+      KafkaInstance kafka,
+      KafkaRegistry registry,
+      CountDownLatch stopRequest,
+      AtomicBoolean isStartCanceled) {}
+
+  private interface Task {
+    void run() throws IOException;
+  }
+
+  /** Does not start Kafka. */
+  KafkaService(
+      NodeContext context,
+      Catalog catalog,
+      RpcServer rpcServer,
+      RpcClient rpcClient,
+      KafkaDisk disk,
+      Duration checkInterval)
+      throws IOException {
+    BrokerProperties.validateSettings(context.settings());
+    Files.createDirectories(context.dataDirectory());
+    this.context = context;
+    this.catalog = catalog;
+    this.disk = disk;
+    this.checkInterval = checkInterval;
+    topics = new SourceTopics(context.settings(), catalog);
+    registryProperty = KafkaRegistry.openProperty(catalog);
+    catchUp = new ReplicaCatchUp(context.dataDirectory());
+    logDirectory =
+        new LogDirectory(
+            context.dataDirectory().toAbsolutePath().resolve("log"),
+            // Kafka may list a restarted node as live before it has checked its disk.
+            partition -> !isBrokerRunning() || catchUp.isIncomplete(partition),
+            rpcServer,
+            rpcClient);
+    registration = new BrokerRegistration(context, catalog, logDirectory, rpcServer, rpcClient);
+    generation = new DiskGeneration(context, catalog);
+    recovery = new ReplicaRecovery(context, topics, catalog, logDirectory);
+    tailRecovery = new LogTailRecovery(logDirectory, this::isInSync, rpcServer, rpcClient);
+    witness = new LogWitness(context, logDirectory);
+    verification =
+        new DiskVerification(context.nodeId(), disk, logDirectory, witness, recovery, tailRecovery);
+    repair = new LogRepair(logDirectory, recovery, this::getOpenLogs, rpcServer, rpcClient);
+    KafkaPeers peers = new KafkaPeers(context.nodeId(), catalog, rpcClient);
+    WriterReports writers = new WriterReports(catalog, rpcClient);
+    health = new BrokerHealth(context, disk, peers, writers, checkInterval);
+    Supplier<KafkaPeers.Status> status = () -> health.getStatus(isBrokerRunning());
+    peers.registerHandlers(rpcServer, status);
+    LeaderElection election = new LeaderElection(catalog, logDirectory);
+    scheduleRepeatedly(checkInterval.dividedBy(2), () -> peers.pollPeers(status));
+    scheduleRepeatedly(MAINTENANCE_INTERVAL, writers::pollWriters);
+    scheduleRepeatedly(checkInterval.dividedBy(2), health::probeDisk);
+    scheduleRepeatedly(checkInterval.dividedBy(2), this::updateReplication);
+    scheduleRepeatedly(checkInterval, this::cancelOutdatedStart);
+    scheduleRepeatedly(POLL_INTERVAL, () -> disk.rollLargeSegments(getOpenLogs()));
+    scheduleRepeatedly(MAINTENANCE_INTERVAL, this::repairLogs);
+    scheduleRepeatedly(MAINTENANCE_INTERVAL, this::updateCatalog);
+    scheduleRepeatedly(
+        MAINTENANCE_INTERVAL,
+        () ->
+            findKafka()
+                .flatMap(KafkaInstance::findActiveController)
+                .ifPresent(election::electMissingLeaders));
+    Gauge.builder("loglake.kafka.running", () -> isBrokerRunning() ? 1 : 0)
+        .register(context.meterRegistry());
+    Gauge.builder("loglake.kafka.disk.full", () -> health.getStatus(false).isFull() ? 1 : 0)
+        .register(context.meterRegistry());
+  }
+
+  /** Begins to register this node in the catalog and to start the broker. */
+  public static KafkaService start(
+      NodeContext context, Catalog catalog, RpcServer rpcServer, RpcClient rpcClient) {
+    try {
+      KafkaDisk disk = new KafkaDisk(context.dataDirectory());
+      KafkaService service =
+          new KafkaService(context, catalog, rpcServer, rpcClient, disk, CHECK_INTERVAL);
+      var _ = service.startSupervisor();
+      return service;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /**
+   * Returns once the broker serves clients, which may need other nodes or disk space. Throws if it
+   * cannot start.
+   */
+  public void waitUntilStarted() {
+    Futures.await(firstStart);
+  }
+
+  /** Like {@link #waitUntilStarted()}, but also returns after {@code timeout}. */
+  public void waitUntilStarted(Duration timeout) {
+    Futures.await(
+        firstStart.copy().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  /** The result completes when the broker first serves. If it fails, this service is closed. */
+  CompletableFuture<Void> startSupervisor() {
+    // Kafka halts the process when a write fails, which would end the other roles too.
+    Exit.setHaltProcedure(
+        (status, _) -> {
+          Run current = run;
+          if (current != null && disk.isFull()) {
+            current.stopRequest().countDown();
+          } else {
+            Runtime.getRuntime().halt(status);
+          }
+        });
+    supervisor.start();
+    return firstStart;
+  }
+
+  /** Returns whether the broker serves and, on a new disk, has copied its partitions. */
+  public boolean isReady() {
+    return findWaitReason().isEmpty();
+  }
+
+  public Optional<String> findWaitReason() {
+    if (!isBrokerRunning()) {
+      return Optional.of("Kafka is stopped on this node; the log has the cause");
+    }
+    return isReplicated && !catchUp.isInProgress()
+        ? Optional.empty()
+        : Optional.of("Kafka is copying partitions to this node");
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      isClosed = true;
+      Run current = run;
+      if (current == null) {
+        supervisor.interrupt();
+      } else {
+        // An interrupt would close the file channels of Kafka's logs.
+        current.stopRequest().countDown();
+      }
+    }
+    long deadlineNanos = System.nanoTime() + CLOSE_TIMEOUT.toNanos();
+    while (supervisor.isAlive() && System.nanoTime() - deadlineNanos < 0) {
+      findKafka().ifPresent(KafkaInstance::cancelBrokerStart);
+      Uninterruptibles.joinUninterruptibly(supervisor, POLL_INTERVAL);
+    }
+  }
+
+  private void superviseKafka() {
+    Supplier<Boolean> override = Suppliers.memoize(recovery::consumeDataLossOverride);
+    Supplier<Boolean> acceptsDataLoss = () -> !firstStart.isDone() && override.get();
+    while (!isClosed) {
+      try {
+        if (firstStart.isDone()) {
+          Thread.sleep(checkInterval);
+          health.waitForDiskProgress();
+          health.waitUntilReachable(
+              registration.getLocalBroker(), () -> registryProperty.read().value());
+        }
+        health.waitForSpace(
+            () -> registryProperty.read().value(),
+            () -> runTask(() -> logDirectory.deleteTrimmedSegments(topics)));
+        runKafka(registration.waitForRegistration(acceptsDataLoss), acceptsDataLoss.get());
+      } catch (Exception failure) {
+        if (!firstStart.isDone() && !disk.isFull()) {
+          isClosed = true;
+          firstStart.completeExceptionally(failure);
+        } else if (!isClosed) {
+          LOG.error("Kafka failed on this node, and will be started again", failure);
+        }
+      }
+    }
+    // Clears an interrupt by close().
+    var _ = Thread.interrupted();
+    executor.shutdown();
+    topics.close();
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, MAINTENANCE_INTERVAL);
+  }
+
+  /** Returns when Kafka has stopped again. */
+  private void runKafka(KafkaRegistry registry, boolean acceptsDataLoss)
+      throws IOException, InterruptedException {
+    KafkaConfig configuration =
+        KafkaConfig.fromProps(
+            BrokerProperties.createProperties(context, registry, logDirectory.getPath()), false);
+    if (logDirectory.findIdentity().isEmpty()) {
+      generation.deleteDiskValue();
+      logDirectory.formatStorage(configuration, registry.clusterId());
+      registration.readIdentity();
+    }
+    // Kafka also loads the directories of deleted partitions.
+    for (Path directory : SegmentFiles.listFiles(logDirectory.getPath(), ".+-.+")) {
+      TransactionIndexRepair.repairVersions(directory);
+    }
+    boolean isOutdated = generation.isDiskOutdated() || !repairDisk(registry, acceptsDataLoss);
+    if (isOutdated) {
+      LOG.warn(
+          "The Kafka data directory was emptied or rolled back, or is unverified: {}",
+          context.dataDirectory());
+      catchUp.markAllIncomplete();
+      recovery.recoverMetadataLog(registry, acceptsDataLoss);
+      logDirectory.requireLogRecovery();
+    }
+    // The other nodes elect no leaders without the only controller.
+    boolean startsControllerFirst =
+        isOutdated
+            && !acceptsDataLoss
+            && registry.isOnlyController(context.nodeId())
+            && !recovery.isRestoredWithoutMetadata();
+    if (!startsControllerFirst) {
+      generation.markAsCurrent();
+    }
+    ClockStepDetector stepDetector = new ClockStepDetector(context.clock());
+    Run current = createRun(configuration, registry, acceptsDataLoss);
+    try (KafkaInstance kafka = current.kafka()) {
+      kafka.startController();
+      if (startsControllerFirst) {
+        recovery.waitForOtherLeaders(registry);
+        generation.markAsCurrent();
+      }
+      witness.beginRun();
+      kafka.startBroker(health::hasSpaceForRecords);
+      runTask(disk::createBallast);
+      firstStart.complete(null);
+      waitForFault(current, stepDetector);
+    } catch (RuntimeException failure) {
+      // The registry may have changed back between the cancellation and the end of the shutdown.
+      if (isClosed || !(current.isStartCanceled().get() || isStartOutdated(registry))) {
+        throw failure;
+      }
+      LOG.warn(
+          "Starting Kafka again, because a controller has a new address or cluster id: {}",
+          failure.toString());
+    } finally {
+      run = null;
+      witness.endRun();
+      if (disk.isFull()) {
+        // An append may have failed after Kafka stopped handling disk errors.
+        logDirectory.markAsCrashed();
+      }
+    }
+  }
+
+  /** Returns whether the disk now has every record that this node acknowledged. */
+  private boolean repairDisk(KafkaRegistry registry, boolean acceptsDataLoss)
+      throws IOException, InterruptedException {
+    Set<KafkaRegistry.Broker> peers = repair.repairBeforeStart(registry, acceptsDataLoss);
+    boolean isRecorded = generation.isRecorded();
+    // The brokers would truncate their metadata logs to that of the only controller.
+    boolean isConfirmed =
+        witness.confirmsDisk(isRecorded)
+            && (isRecorded || !registry.isOnlyController(context.nodeId()));
+    if (!isConfirmed) {
+      return verification.completeDisk(registry, acceptsDataLoss);
+    }
+    if (logDirectory.hasCrashed()) {
+      for (KafkaRegistry.Broker peer : peers) {
+        tailRecovery.copyTails(peer, disk::isFull);
+      }
+    }
+    return true;
+  }
+
+  private synchronized Run createRun(
+      KafkaConfig configuration, KafkaRegistry registry, boolean acceptsDataLoss)
+      throws InterruptedException {
+    if (isClosed) {
+      throw new InterruptedException("The kafka role is closed");
+    }
+    run =
+        new Run(
+            new KafkaInstance(
+                configuration,
+                witness,
+                partition -> repair.repairAllSegments(partition, listPeers()) || acceptsDataLoss),
+            registry,
+            new CountDownLatch(1),
+            new AtomicBoolean());
+    return run;
+  }
+
+  private void waitForFault(Run current, ClockStepDetector stepDetector)
+      throws InterruptedException {
+    while (!current.stopRequest().await(checkInterval.toMillis(), TimeUnit.MILLISECONDS)) {
+      if (stepDetector.hasSteppedBack()) {
+        LOG.warn("Restarting Kafka on this node, because the wall clock has stepped back");
+        return;
+      }
+      current.kafka().resetFutureTransactionStarts();
+      KafkaMetadata metadata = current.kafka().findBrokerMetadata().orElseThrow();
+      Optional<BrokerHealth.Fault> fault =
+          health.findFault(
+              current.registry(),
+              registryProperty.read().value(),
+              metadata.image().offset(),
+              current.kafka().areRequestsStalled(),
+              metadata.isOnlyInSyncReplica(current.registry().findBrokerId(context.nodeId())));
+      if (fault.isPresent()) {
+        LOG.warn("Stopping Kafka on this node, because {}", fault.get().getDescription());
+        return;
+      }
+    }
+  }
+
+  /**
+   * A starting broker would wait forever for a controller at its previous address or of a
+   * superseded cluster.
+   */
+  private void cancelOutdatedStart() throws IOException {
+    if (run instanceof Run current && isStartOutdated(current.registry())) {
+      current.isStartCanceled().set(true);
+      current.kafka().cancelBrokerStart();
+    }
+  }
+
+  private boolean isStartOutdated(KafkaRegistry registry) throws IOException {
+    return hasControllerMoved(registry) || registration.isDiskSuperseded();
+  }
+
+  private boolean hasControllerMoved(KafkaRegistry registry) {
+    return registryProperty.read().value() instanceof KafkaRegistry latest
+        && latest.hasMovedController(registry);
+  }
+
+  private void updateCatalog() throws IOException {
+    Run current = run;
+    if (current == null || !current.kafka().isBrokerRunning()) {
+      // A starting node waits for others, which may be waiting for this node.
+      if (registration.isMissingAfterRestore()) {
+        registration.registerNode();
+      }
+      return;
+    }
+    if (generation.hasDiskChanged()) {
+      LOG.error("The Kafka data directory changed while in use: {}", context.dataDirectory());
+      current.stopRequest().countDown();
+      return;
+    }
+    if (registration.isDiskSuperseded()) {
+      current.stopRequest().countDown();
+      return;
+    }
+    generation.advance();
+    registration.registerNode();
+  }
+
+  private void updateReplication() throws IOException {
+    Run current = run;
+    KafkaMetadata metadata =
+        current == null ? null : current.kafka().findBrokerMetadata().orElse(null);
+    if (current == null || metadata == null) {
+      return;
+    }
+    int brokerId = current.registry().findBrokerId(context.nodeId());
+    boolean hasOneController = current.registry().controllerCount() == 1;
+    catchUp.updateProgress(metadata, brokerId);
+    isReplicated =
+        isReplicated || !hasOneController || !ReplicationIncrease.isPending(metadata, brokerId);
+    if (hasOneController) {
+      ReplicationIncrease.increaseReplication(metadata, topics);
+    }
+  }
+
+  private void repairLogs() throws IOException {
+    if (isBrokerRunning()) {
+      repair.repairForStalledReplicas(listPeers());
+    }
+  }
+
+  private List<KafkaRegistry.Broker> listPeers() {
+    return registryProperty.read().value() instanceof KafkaRegistry registry
+        ? registry.listMemberBrokers(catalog).stream()
+            .filter(broker -> !broker.nodeId().equals(context.nodeId()))
+            .toList()
+        : List.of();
+  }
+
+  private Set<UnifiedLog> getOpenLogs() {
+    return findKafka().map(KafkaInstance::getLogs).orElse(Set.of());
+  }
+
+  private Optional<KafkaInstance> findKafka() {
+    return Optional.ofNullable(run).map(Run::kafka);
+  }
+
+  private boolean isBrokerRunning() {
+    return findKafka().filter(KafkaInstance::isBrokerRunning).isPresent();
+  }
+
+  private boolean isInSync(TopicPartition partition) {
+    Run current = run;
+    return current != null
+        && current
+            .kafka()
+            .findBrokerMetadata()
+            .filter(
+                metadata ->
+                    metadata.isInSync(partition, current.registry().findBrokerId(context.nodeId())))
+            .isPresent();
+  }
+
+  private void scheduleRepeatedly(Duration interval, Task task) {
+    var _ =
+        executor.scheduleWithFixedDelay(
+            BackgroundThreads.reportFailures(() -> runTask(task)),
+            0,
+            interval.toMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+
+  private static void runTask(Task task) {
+    try {
+      task.run();
+    } catch (IOException | RuntimeException failure) {
+      LOG.info("Kafka maintenance will be retried: {}", failure.toString());
+    }
+  }
+}

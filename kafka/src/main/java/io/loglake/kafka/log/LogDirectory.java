@@ -1,0 +1,412 @@
+package io.loglake.kafka.log;
+
+import com.google.common.collect.Maps;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.ingest.KafkaRegistry;
+import io.loglake.ingest.SourceTopics;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
+import io.loglake.rpc.RpcServer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import kafka.server.KafkaConfig;
+import kafka.tools.StorageTool;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.metadata.properties.MetaProperties;
+import org.apache.kafka.server.common.TopicIdPartition;
+import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
+import org.apache.kafka.storage.internals.checkpoint.PartitionMetadataFile;
+import org.apache.kafka.storage.internals.log.EpochEntry;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.jspecify.annotations.Nullable;
+
+/** Kafka's log directory, and the calls with which other nodes read it during recovery. */
+public final class LogDirectory {
+  static final String RECOVERY_POINT_FILE = "recovery-point-offset-checkpoint";
+
+  private static final RpcMethod GET_LOG_END = new RpcMethod("kafka.get_log_end", false);
+  private static final RpcMethod READ_METADATA_LOG = new RpcMethod("kafka.read_metadata_log", true);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration LOG_END_TIMEOUT = Duration.ofSeconds(15);
+  private static final String CLEAN_SHUTDOWN_FILE = ".kafka_cleanshutdown";
+  private static final String IDENTITY_FILE = "meta.properties";
+  private static final String ARCHIVE_PREFIX = "unused-log-";
+  private static final String METADATA_PARTITION = "__cluster_metadata-0";
+
+  private final Path path;
+  private final Predicate<TopicPartition> isIncomplete;
+  private final RpcClient rpcClient;
+
+  /** The ids with which Kafka's storage was formatted. */
+  public record Identity(String clusterId, int brokerId) {}
+
+  /**
+   * The last record batch of a replica.
+   *
+   * @param isIncomplete whether the replica may lack records that it acknowledged
+   * @param highWatermark every record below this offset is committed
+   * @param epochStarts null if the node runs an earlier version
+   */
+  public record LogEnd(
+      int leaderEpoch,
+      long nextOffset,
+      boolean isIncomplete,
+      long highWatermark,
+      @Nullable List<EpochEntry> epochStarts) {
+    public static final Comparator<LogEnd> ORDER =
+        Comparator.comparingInt(LogEnd::leaderEpoch).thenComparingLong(LogEnd::nextOffset);
+
+    /**
+     * Returns whether this log provably has every record of {@code other} that may be committed.
+     */
+    public boolean coversLog(LogEnd other) {
+      if (other.nextOffset <= highWatermark
+          || (other.nextOffset <= nextOffset
+              && (other.leaderEpoch < 0
+                  || other.leaderEpoch == leaderEpoch
+                  || other.leaderEpoch == findEpoch(other.nextOffset - 1)))) {
+        return true;
+      }
+      // Of two logs that differ at a committed record, the other commits nothing after the split.
+      int committedEpoch = findEpoch(highWatermark - 1);
+      int otherEpoch = other.findEpoch(highWatermark - 1);
+      return committedEpoch >= 0 && otherEpoch >= 0 && committedEpoch != otherEpoch;
+    }
+
+    /** Returns -1 if the epoch is unknown. */
+    private int findEpoch(long offset) {
+      return Objects.requireNonNullElse(epochStarts, List.<EpochEntry>of()).stream()
+          .filter(entry -> entry.startOffset() <= offset)
+          .mapToInt(EpochEntry::epoch)
+          .max()
+          .orElse(-1);
+    }
+  }
+
+  /** A node whose disk belongs to another cluster than {@code clusterId} refuses the request. */
+  private record LogEndRequest(String topic, int partition, @Nullable String clusterId) {}
+
+  private record FileSet(Map<String, byte[]> contentsByName) {}
+
+  public LogDirectory(
+      Path path, Predicate<TopicPartition> isIncomplete, RpcServer rpcServer, RpcClient rpcClient) {
+    this.path = path;
+    this.isIncomplete = isIncomplete;
+    this.rpcClient = rpcClient;
+    rpcServer.registerHandler(
+        GET_LOG_END,
+        request ->
+            readAsynchronously(
+                () -> Json.encode(answerRequest(Json.decode(request, LogEndRequest.class)))));
+    rpcServer.registerHandler(
+        READ_METADATA_LOG, _ -> readAsynchronously(() -> Json.encode(readMetadataLog())));
+  }
+
+  private LogEnd answerRequest(LogEndRequest request) throws IOException {
+    String clusterId = findClusterId();
+    if (clusterId != null
+        && request.clusterId() != null
+        && !clusterId.equals(request.clusterId())) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "The disk belongs to another Kafka cluster: clusterId=" + clusterId);
+    }
+    return readLogEnd(new TopicPartition(request.topic(), request.partition()));
+  }
+
+  private @Nullable String findClusterId() {
+    try {
+      return findIdentity().map(Identity::clusterId).orElse(null);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Runs the disk access of an RPC handler outside the event loop. */
+  static CompletableFuture<byte[]> readAsynchronously(Callable<byte[]> read) {
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    Thread.ofVirtual()
+        .start(
+            () -> {
+              try {
+                response.complete(read.call());
+              } catch (Exception exception) {
+                response.completeExceptionally(exception);
+              }
+            });
+    return response;
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  public Path getPartitionPath(TopicPartition partition) {
+    Topic.validate(partition.topic());
+    return path.resolve(partition.topic() + "-" + partition.partition());
+  }
+
+  public Optional<Identity> findIdentity() throws IOException {
+    Path file = path.resolve(IDENTITY_FILE);
+    if (Files.notExists(file) || !Utils.loadProps(file.toString()).containsKey("cluster.id")) {
+      return Optional.empty();
+    }
+    MetaProperties properties =
+        new MetaProperties.Builder(Utils.loadProps(file.toString())).build();
+    return Optional.of(
+        new Identity(properties.clusterId().orElseThrow(), properties.nodeId().orElseThrow()));
+  }
+
+  public void formatStorage(KafkaConfig configuration, String clusterId) throws IOException {
+    Files.deleteIfExists(path.resolve(IDENTITY_FILE));
+    // The parser requires --config, but runFormatCommand uses the given configuration.
+    String[] arguments = {"format", "--cluster-id", clusterId, "--config", "unused"};
+    StorageTool.runFormatCommand(
+        StorageTool.parseArguments(arguments),
+        configuration,
+        new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
+  }
+
+  /**
+   * Returns whether no partition on this disk has ever had a record. Internal topics do not count,
+   * because a transactional producer writes to one as soon as it connects.
+   */
+  public boolean isUnused() throws IOException {
+    for (TopicPartition partition : SegmentFiles.listPartitions(path)) {
+      if (Topic.isInternal(partition.topic())) {
+        continue;
+      }
+      for (Path segment : SegmentFiles.listSegments(getPartitionPath(partition))) {
+        if (SegmentFiles.getBaseOffset(segment) > 0 || Files.size(segment) > 0) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Leaves the disk unformatted. Kafka must not be running. */
+  public void archiveStorage() throws IOException {
+    Files.move(path, path.resolveSibling(ARCHIVE_PREFIX + UUID.randomUUID()));
+    Utils.flushDir(path.getParent());
+  }
+
+  boolean hasArchivedStorage() throws IOException {
+    return !SegmentFiles.listFiles(path.resolveSibling("."), ARCHIVE_PREFIX + ".*").isEmpty();
+  }
+
+  /** Returns whether Kafka left partitions here without a clean shutdown. */
+  public boolean hasCrashed() throws IOException {
+    return !hasCleanShutdown() && !SegmentFiles.listPartitions(path).isEmpty();
+  }
+
+  boolean hasCleanShutdown() {
+    return Files.exists(path.resolve(CLEAN_SHUTDOWN_FILE));
+  }
+
+  /** The topic id is zero until Kafka has stored it, which precedes the first append. */
+  public TopicIdPartition readPartitionId(TopicPartition partition) {
+    PartitionMetadataFile file = openPartitionMetadata(partition);
+    return new TopicIdPartition(
+        file.exists() ? file.read().topicId() : Uuid.ZERO_UUID, partition.partition());
+  }
+
+  /** Creates the missing directories of the partitions that the metadata log gives this broker. */
+  public void createAssignedPartitions(int brokerId) throws IOException {
+    Map<Uuid, String> topicNames = new HashMap<>();
+    for (TopicPartition partition : SegmentFiles.listPartitions(path)) {
+      topicNames.put(readPartitionId(partition).topicId(), partition.topic());
+    }
+    for (var partition :
+        MetadataSegments.listAssignedPartitions(
+            path.resolve(METADATA_PARTITION), brokerId, topicNames)) {
+      PartitionMetadataFile file = openPartitionMetadata(partition.topicPartition());
+      if (!file.exists()) {
+        Files.createDirectories(getPartitionPath(partition.topicPartition()));
+        file.record(partition.topicId());
+        file.maybeFlush();
+      }
+    }
+    Utils.flushDir(path);
+  }
+
+  private PartitionMetadataFile openPartitionMetadata(TopicPartition partition) {
+    return new PartitionMetadataFile(
+        PartitionMetadataFile.newFile(getPartitionPath(partition).toFile()),
+        new LogDirFailureChannel(1));
+  }
+
+  public void markAsCrashed() throws IOException {
+    Files.deleteIfExists(path.resolve(CLEAN_SHUTDOWN_FILE));
+  }
+
+  public LogEnd fetchLogEnd(KafkaRegistry.Broker broker, TopicPartition partition) {
+    return Json.decode(
+        Futures.await(
+            rpcClient.call(
+                broker.rpcAddress(),
+                GET_LOG_END,
+                Json.encode(
+                    new LogEndRequest(partition.topic(), partition.partition(), findClusterId())),
+                LOG_END_TIMEOUT)),
+        LogEnd.class);
+  }
+
+  /**
+   * Deletes the segments whose records the leaders have trimmed. Kafka must not be running, and
+   * deletes their indexes when it starts.
+   */
+  public void deleteTrimmedSegments(SourceTopics topics) throws IOException {
+    List<TopicPartition> partitions = SegmentFiles.listPartitions(path);
+    var result = topics.getAdmin().listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.earliest()));
+    for (TopicPartition partition : partitions) {
+      long startOffset =
+          Futures.await(
+              result
+                  .partitionResult(partition)
+                  .toCompletionStage()
+                  .handle((start, failure) -> failure == null ? start.offset() : 0)
+                  .toCompletableFuture());
+      Path directory = getPartitionPath(partition);
+      List<Path> segments = SegmentFiles.listSegments(directory);
+      for (int index = 0; index < segments.size(); index++) {
+        if (SegmentFiles.getBaseOffset(segments.get(index)) < startOffset
+            && (index + 1 < segments.size()
+                ? SegmentFiles.getBaseOffset(segments.get(index + 1)) <= startOffset
+                : SegmentFiles.readLogEnd(directory).nextOffset() < startOffset)) {
+          Files.delete(segments.get(index));
+        }
+      }
+    }
+  }
+
+  /**
+   * Replaces the local metadata log and vote by those of {@code leader}. Kafka must not be running.
+   */
+  void copyMetadataLog(KafkaRegistry.Broker leader) throws IOException {
+    replaceMetadataLog(fetchMetadataLog(leader));
+  }
+
+  /** As {@link #copyMetadataLog}, from the peer whose intact batches end last, if any is ahead. */
+  public void copyLatestMetadataLog(Map<KafkaRegistry.Broker, LogEnd> peerEnds) throws IOException {
+    for (var peer :
+        peerEnds.entrySet().stream()
+            .sorted(Map.Entry.comparingByValue(LogEnd.ORDER.reversed()))
+            .toList()) {
+      LogEnd localEnd = readLogEnd(Topic.CLUSTER_METADATA_TOPIC_PARTITION);
+      if (LogEnd.ORDER.compare(peer.getValue(), localEnd) > 0) {
+        FileSet files = fetchMetadataLog(peer.getKey());
+        if (LogEnd.ORDER.compare(MetadataSegments.findValidEnd(files.contentsByName()), localEnd)
+            > 0) {
+          replaceMetadataLog(files);
+        }
+      }
+    }
+  }
+
+  private FileSet fetchMetadataLog(KafkaRegistry.Broker peer) {
+    return Json.decode(
+        Futures.await(
+            rpcClient.call(peer.rpcAddress(), READ_METADATA_LOG, new byte[0], CALL_TIMEOUT)),
+        FileSet.class);
+  }
+
+  private void replaceMetadataLog(FileSet files) throws IOException {
+    Path directory = path.resolve(METADATA_PARTITION);
+    Utils.delete(directory.toFile());
+    Files.createDirectories(directory);
+    for (Map.Entry<String, byte[]> file : files.contentsByName().entrySet()) {
+      Files.write(
+          directory.resolve(Path.of(file.getKey()).getFileName()),
+          file.getValue(),
+          java.nio.file.StandardOpenOption.CREATE_NEW,
+          java.nio.file.StandardOpenOption.SYNC);
+    }
+    Utils.flushDir(directory);
+    Utils.flushDir(path);
+  }
+
+  /**
+   * Makes Kafka check every log at startup, because an old copy may have been taken while it ran.
+   */
+  public void requireLogRecovery() throws IOException {
+    markAsCrashed();
+    Files.deleteIfExists(path.resolve(RECOVERY_POINT_FILE));
+  }
+
+  /** Kafka rebuilds indexes, and truncates a batch that was copied in part. */
+  private FileSet readMetadataLog() {
+    Map<String, byte[]> contents = new TreeMap<>();
+    try {
+      for (Path file :
+          SegmentFiles.listFiles(
+              path.resolve(METADATA_PARTITION),
+              "\\d+\\.log|[\\d-]+\\.checkpoint|quorum-state|partition\\.metadata")) {
+        contents.put(file.getFileName().toString(), Files.readAllBytes(file));
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return new FileSet(contents);
+  }
+
+  public LogEnd readLogEnd(TopicPartition partition) {
+    // Read first: the replica may catch up while its segments are read.
+    boolean wasIncomplete = isIncomplete.test(partition);
+    try {
+      SegmentFiles.BatchEnd end = SegmentFiles.readLogEnd(getPartitionPath(partition));
+      return new LogEnd(
+          end.leaderEpoch(),
+          end.nextOffset(),
+          wasIncomplete,
+          // Only committed records are trimmed.
+          end.leaderEpoch() < 0
+              ? end.nextOffset()
+              : Math.min(end.nextOffset(), readHighWatermark(partition)),
+          end.leaderEpoch() < 0
+              ? List.of()
+              : SegmentFiles.readLeaderEpochs(getPartitionPath(partition)));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns the value that Kafka stores every five seconds, or 0 if it is unknown. */
+  private long readHighWatermark(TopicPartition partition) throws IOException {
+    Path file = path.resolve("replication-offset-checkpoint");
+    try {
+      return Files.exists(file)
+          ? new OffsetCheckpointFile(file.toFile(), new LogDirFailureChannel(1))
+              .read()
+              .getOrDefault(partition, 0L)
+          : 0;
+    } catch (KafkaStorageException _) {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package io.loglake.kafka.log;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.metadata.PartitionChangeRecord;
+import org.apache.kafka.common.metadata.PartitionRecord;
+import org.apache.kafka.common.metadata.RemoveTopicRecord;
+import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.record.internal.FileRecords;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.metadata.MetadataRecordSerde;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the retained segments of a metadata log without Kafka. */
+final class MetadataSegments {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataSegments.class);
+
+  private record PartitionId(Uuid topicId, int index) {}
+
+  private MetadataSegments() {}
+
+  /** Visits the records through {@code lastOffset}. Throws at a corrupt batch. */
+  static void visitRecords(Path directory, long lastOffset, Consumer<ApiMessage> visitor)
+      throws IOException {
+    for (Path segment : SegmentFiles.listSegments(directory)) {
+      FileRecords records = FileRecords.open(segment.toFile(), false);
+      try {
+        for (var batch : records.batches()) {
+          if (batch.baseOffset() > lastOffset) {
+            return;
+          }
+          batch.ensureValid();
+          if (batch.isControlBatch()) {
+            continue;
+          }
+          for (var record : batch) {
+            visitor.accept(
+                MetadataRecordSerde.INSTANCE
+                    .read(new ByteBufferAccessor(record.value()), record.valueSize())
+                    .message());
+          }
+        }
+      } finally {
+        // FileRecords.close would trim the file, which Kafka is writing.
+        records.channel().close();
+      }
+    }
+  }
+
+  /**
+   * Returns the partitions that the retained records assign to {@code brokerId}.
+   *
+   * @param knownTopicNames names for the topics whose creation is no longer retained
+   */
+  static List<TopicIdPartition> listAssignedPartitions(
+      Path directory, int brokerId, Map<Uuid, String> knownTopicNames) throws IOException {
+    Map<Uuid, String> topicNames = new HashMap<>(knownTopicNames);
+    Map<PartitionId, List<Integer>> replicaIds = new HashMap<>();
+    try {
+      visitRecords(
+          directory,
+          Long.MAX_VALUE,
+          message -> {
+            switch (message) {
+              case TopicRecord topic -> topicNames.put(topic.topicId(), topic.name());
+              case RemoveTopicRecord removal -> topicNames.remove(removal.topicId());
+              case PartitionRecord partition ->
+                  replicaIds.put(
+                      new PartitionId(partition.topicId(), partition.partitionId()),
+                      partition.replicas());
+              case PartitionChangeRecord change when change.replicas() != null ->
+                  replicaIds.put(
+                      new PartitionId(change.topicId(), change.partitionId()), change.replicas());
+              default -> {}
+            }
+          });
+    } catch (CorruptRecordException exception) {
+      logCorruptBatch(exception);
+    }
+    replicaIds.values().removeIf(ids -> !ids.contains(brokerId));
+    return replicaIds.keySet().stream()
+        .filter(id -> topicNames.containsKey(id.topicId()))
+        .map(id -> new TopicIdPartition(id.topicId(), id.index(), topicNames.get(id.topicId())))
+        .toList();
+  }
+
+  /** Returns the end that a log of these files has once Kafka has loaded it. */
+  static LogDirectory.LogEnd findValidEnd(Map<String, byte[]> contentsByName) {
+    int leaderEpoch = -1;
+    long nextOffset = 0;
+    try {
+      for (Map.Entry<String, byte[]> file : new TreeMap<>(contentsByName).entrySet()) {
+        if (!file.getKey().endsWith(".log")) {
+          continue;
+        }
+        nextOffset = SegmentFiles.getBaseOffset(Path.of(file.getKey()));
+        for (var batch :
+            MemoryRecords.readableRecords(ByteBuffer.wrap(file.getValue())).batches()) {
+          batch.ensureValid();
+          leaderEpoch = batch.partitionLeaderEpoch();
+          nextOffset = batch.nextOffset();
+        }
+      }
+    } catch (CorruptRecordException exception) {
+      logCorruptBatch(exception);
+    }
+    return new LogDirectory.LogEnd(leaderEpoch, nextOffset, false, 0, null);
+  }
+
+  private static void logCorruptBatch(CorruptRecordException exception) {
+    LOG.warn("A Kafka metadata log ends at a corrupt batch: {}", exception.getMessage());
+  }
+}

@@ -1,0 +1,158 @@
+package io.loglake.kafka.log;
+
+import com.google.common.collect.Maps;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
+import org.apache.kafka.storage.internals.log.EpochEntry;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** Reads a partition's segment files without Kafka, which may be stopped. */
+public final class SegmentFiles {
+  private static final int LENGTH_INDEX = 8;
+  private static final int LEADER_EPOCH_INDEX = 12;
+  static final int LAST_OFFSET_DELTA_INDEX = 23;
+  static final int BATCH_HEADER_BYTES = 27;
+
+  /** The end of a record batch. {@code position} is a byte index in its segment. */
+  record BatchEnd(int leaderEpoch, long nextOffset, long position) {}
+
+  private SegmentFiles() {}
+
+  /**
+   * Returns the partitions that have a directory in {@code logDirectory}, except the metadata log.
+   */
+  public static List<TopicPartition> listPartitions(Path logDirectory) throws IOException {
+    List<TopicPartition> partitions = new ArrayList<>();
+    for (Path directory : listFiles(logDirectory, ".+-\\d+")) {
+      partitions.add(UnifiedLog.parseTopicPartitionName(directory.toFile()));
+    }
+    partitions.remove(Topic.CLUSTER_METADATA_TOPIC_PARTITION);
+    return partitions;
+  }
+
+  public static List<Path> listSegments(Path partitionDirectory) throws IOException {
+    return listFiles(partitionDirectory, "\\d+\\.log");
+  }
+
+  /** Returns the segments by base offset. */
+  static NavigableMap<Long, Path> indexSegments(Path partitionDirectory) throws IOException {
+    return new TreeMap<>(
+        Maps.uniqueIndex(listSegments(partitionDirectory), SegmentFiles::getBaseOffset));
+  }
+
+  static Path getIndexFile(Path segment) {
+    return segment.resolveSibling(MoreFiles.getNameWithoutExtension(segment) + ".index");
+  }
+
+  /** Returns the content of the file that holds the topic id. */
+  static String readPartitionMetadata(Path partitionDirectory) throws IOException {
+    Path file = partitionDirectory.resolve("partition.metadata");
+    return Files.exists(file) ? Files.readString(file) : "";
+  }
+
+  public static LeaderEpochCheckpointFile openEpochCheckpoint(Path partitionDirectory)
+      throws IOException {
+    return new LeaderEpochCheckpointFile(
+        LeaderEpochCheckpointFile.newFile(partitionDirectory.toFile()),
+        new LogDirFailureChannel(1));
+  }
+
+  static List<EpochEntry> readLeaderEpochs(Path partitionDirectory) throws IOException {
+    try {
+      return openEpochCheckpoint(partitionDirectory).read();
+    } catch (KafkaStorageException _) {
+      // Kafka reports the malformed file when it loads the log.
+      return List.of();
+    }
+  }
+
+  /** Ends the log at {@code position} of {@code segment}, whose indexes Kafka then rebuilds. */
+  static void truncateLog(Path segment, long position) throws IOException {
+    Path directory = Objects.requireNonNull(segment.getParent());
+    for (Path later :
+        indexSegments(directory).tailMap(getBaseOffset(segment), false).descendingMap().values()) {
+      Files.deleteIfExists(getIndexFile(later));
+      Files.delete(later);
+    }
+    Files.deleteIfExists(getIndexFile(segment));
+    Utils.flushDir(directory);
+    try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      channel.truncate(position).force(true);
+    }
+  }
+
+  static long getBaseOffset(Path segment) {
+    return Long.parseLong(MoreFiles.getNameWithoutExtension(segment));
+  }
+
+  /** Returns the end of the last batch. Without one, {@code leaderEpoch} is -1. */
+  static BatchEnd readLogEnd(Path partitionDirectory) throws IOException {
+    List<Path> segments = listSegments(partitionDirectory);
+    for (Path segment : segments.reversed()) {
+      Optional<BatchEnd> end = findBatchEnd(segment, 0, _ -> false);
+      if (end.isPresent()) {
+        return end.get();
+      }
+    }
+    // The name of an empty segment is the offset at which the log continues.
+    return new BatchEnd(-1, segments.isEmpty() ? 0 : getBaseOffset(segments.getLast()), 0);
+  }
+
+  /**
+   * Returns the first batch after {@code startPosition} that matches {@code isLast}, or else the
+   * last whole batch. Walks the batch headers of Kafka's message format 2.
+   */
+  static Optional<BatchEnd> findBatchEnd(
+      Path segment, long startPosition, Predicate<BatchEnd> isLast) throws IOException {
+    BatchEnd end = null;
+    try (FileChannel channel = FileChannel.open(segment)) {
+      ByteBuffer header = ByteBuffer.allocate(BATCH_HEADER_BYTES);
+      long position = startPosition;
+      while ((end == null || !isLast.test(end))
+          && channel.read(header.clear(), position) == BATCH_HEADER_BYTES) {
+        int length = header.getInt(LENGTH_INDEX);
+        position += LEADER_EPOCH_INDEX + (long) length;
+        if (length <= 0 || position > channel.size()) {
+          break;
+        }
+        end =
+            new BatchEnd(
+                header.getInt(LEADER_EPOCH_INDEX),
+                header.getLong(0) + header.getInt(LAST_OFFSET_DELTA_INDEX) + 1,
+                position);
+      }
+    }
+    return Optional.ofNullable(end);
+  }
+
+  public static List<Path> listFiles(Path directory, String namePattern) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .filter(file -> file.getFileName().toString().matches(namePattern))
+          .sorted()
+          .toList();
+    }
+  }
+}

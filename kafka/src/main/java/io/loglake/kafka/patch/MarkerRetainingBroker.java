@@ -1,0 +1,82 @@
+package io.loglake.kafka.patch;
+
+import io.loglake.kafka.log.LogWitness;
+import java.time.Duration;
+import java.util.Optional;
+import kafka.coordinator.transaction.TransactionCoordinator;
+import kafka.server.BrokerServer;
+import kafka.server.ReplicaManager;
+import kafka.server.SharedServer;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.metadata.KRaftMetadataCache;
+import org.apache.kafka.server.common.NodeToControllerChannelManager;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A broker that keeps a transaction's commit or abort marker until the partition has a leader.
+ * Kafka 4.4 takes a leaderless partition to be deleted and skips its marker, so the producer's next
+ * transaction decides whether those records count.
+ */
+public final class MarkerRetainingBroker extends BrokerServer {
+  private final LogWitness witness;
+  private final ValidatingReplicaManager.LogValidator logValidator;
+  private volatile @Nullable ValidatingReplicaManager validatingManager;
+
+  public MarkerRetainingBroker(
+      SharedServer sharedServer,
+      LogWitness witness,
+      ValidatingReplicaManager.LogValidator logValidator) {
+    super(sharedServer);
+    this.witness = witness;
+    this.logValidator = logValidator;
+  }
+
+  @Override
+  public void shutdown(Duration timeout) {
+    if (validatingManager instanceof ValidatingReplicaManager manager) {
+      manager.cancelRepairs();
+    }
+    super.shutdown(timeout);
+  }
+
+  /** {@link #startup} creates its manager without a setter, and then passes on this result. */
+  @Override
+  public @Nullable ReplicaManager replicaManager() {
+    if (validatingManager == null && super.replicaManager() instanceof ReplicaManager original) {
+      original.removeMetrics();
+      validatingManager = new ValidatingReplicaManager(this, original, witness, logValidator);
+    }
+    return validatingManager;
+  }
+
+  @Override
+  public void clientToControllerChannelManager_$eq(NodeToControllerChannelManager channel) {
+    super.clientToControllerChannelManager_$eq(new ProducerIdChannel(channel));
+  }
+
+  /** {@link #startup} calls this after it has created the group coordinator. */
+  @Override
+  public void transactionCoordinator_$eq(TransactionCoordinator coordinator) {
+    super.transactionCoordinator_$eq(coordinator);
+    CoordinatorScheduler.replaceSchedulers(this);
+  }
+
+  /** Scala's setter, which {@link #startup} calls with a new, empty cache. */
+  @Override
+  public void metadataCache_$eq(KRaftMetadataCache emptyCache) {
+    super.metadataCache_$eq(
+        new NonEmptyMetadataCache(config().nodeId(), () -> raftManager().client().kraftVersion()) {
+          @Override
+          public Optional<Node> getPartitionLeaderEndpoint(
+              String topic, int partition, ListenerName listener) {
+            Optional<Node> leader = super.getPartitionLeaderEndpoint(topic, partition, listener);
+            // The transaction coordinator retries the markers for Node.noNode().
+            return leader.isEmpty() && contains(new TopicPartition(topic, partition))
+                ? Optional.of(Node.noNode())
+                : leader;
+          }
+        });
+  }
+}

@@ -1,0 +1,76 @@
+package io.loglake.writer;
+
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Whether one partition's committed offset advances, and the writers with which it did not. */
+final class PartitionProgress {
+  /** An exclusion outlasts the stall by this many times {@code stallNanos}. */
+  static final int EXCLUSION_STALL_COUNT = 3;
+
+  private final long stallNanos;
+  private final Set<String> excludedWriterIds = new HashSet<>();
+  private @Nullable String writerId;
+  private long committedOffset = -1;
+  private long sampleNanos;
+  private long progressNanos;
+
+  /** Like {@link #progressNanos}, but a change of the writer resets it too. */
+  private long writerProgressNanos;
+
+  private long lastStallNanos;
+
+  PartitionProgress(long stallNanos, long nowNanos) {
+    this.stallNanos = stallNanos;
+    sampleNanos = progressNanos = writerProgressNanos = lastStallNanos = nowNanos;
+  }
+
+  /**
+   * @param nextWriterId the writer that is assigned {@code nextOffset}
+   * @param isCommitExpected false if the partition is known to have nothing to commit
+   */
+  void recordSample(
+      long nowNanos, long nextOffset, @Nullable String nextWriterId, boolean isCommitExpected) {
+    if (nextOffset != committedOffset || !isCommitExpected) {
+      progressNanos = writerProgressNanos = nowNanos;
+    } else if (!Objects.equals(writerId, nextWriterId)) {
+      writerProgressNanos = nowNanos;
+    }
+    sampleNanos = nowNanos;
+    committedOffset = nextOffset;
+    writerId = nextWriterId;
+    if (isStalled()) {
+      lastStallNanos = nowNanos;
+    } else if (nowNanos - lastStallNanos > EXCLUSION_STALL_COUNT * stallNanos) {
+      excludedWriterIds.clear();
+    }
+  }
+
+  boolean isStalled() {
+    return sampleNanos - progressNanos > stallNanos;
+  }
+
+  /** Returns the current writer if it has had {@code stallNanos} and committed nothing. */
+  @Nullable String findStalledWriter() {
+    return sampleNanos - writerProgressNanos > stallNanos ? writerId : null;
+  }
+
+  /**
+   * Excludes a stalled writer, and returns all excluded ones. They never include all of {@code
+   * availableIds}: once each has failed, the search starts again.
+   */
+  Set<String> updateExcludedWriters(Set<String> availableIds) {
+    if (findStalledWriter() instanceof String stalledId) {
+      excludedWriterIds.add(stalledId);
+      if (excludedWriterIds.containsAll(availableIds)) {
+        excludedWriterIds.retainAll(Set.of(stalledId));
+      }
+    }
+    if (excludedWriterIds.containsAll(availableIds)) {
+      excludedWriterIds.clear();
+    }
+    return Set.copyOf(excludedWriterIds);
+  }
+}

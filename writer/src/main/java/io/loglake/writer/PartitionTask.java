@@ -1,0 +1,158 @@
+package io.loglake.writer;
+
+import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.SourcePosition.OpenTransaction;
+import io.loglake.ingest.fetch.FetchResult;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read state of one partition share. It can move between the readers of a writer without
+ * reading anything twice. Non-volatile fields belong to the reader that holds the task.
+ */
+final class PartitionTask {
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  final PartitionShare share;
+  final AtomicReference<@Nullable SourceReader> holder = new AtomicReference<>();
+
+  /** Null while the task waits to start, or is stopped. */
+  volatile @Nullable ReadSession session;
+
+  /** The records behind the end of the log at the last fetch. */
+  volatile long lagRecords;
+
+  /** Why the last attempt to read failed, or null if it succeeded. */
+  volatile @Nullable String failure;
+
+  final AtomicLong recentRecordCount = new AtomicLong();
+
+  /** Where the session started. */
+  SourcePosition sessionStart;
+
+  /** The start of the range that is not yet in a segment, and its end. */
+  SourcePosition rangeStart;
+
+  SourcePosition position;
+
+  /** The first transaction event of each producer in that range. Only a stripe records them. */
+  private final Map<Long, OpenTransactions.Event> firstEventsByProducerId = new HashMap<>();
+
+  /** Whether the fetcher is positioned for this task. */
+  boolean isFetching;
+
+  long nextAttemptNanos = System.nanoTime();
+
+  PartitionTask(PartitionShare share) {
+    this.share = share;
+    sessionStart = rangeStart = position = new SourcePosition("", 0, -1);
+  }
+
+  void startSession(SourcePosition committed) {
+    long firstOffset = share.findNextOffset(committed.nextOffset());
+    sessionStart = committed;
+    firstEventsByProducerId.clear();
+    rangeStart =
+        position =
+            firstOffset == committed.nextOffset()
+                ? committed
+                : new SourcePosition(committed.topicId(), firstOffset, -1);
+    session = new ReadSession(share, firstOffset);
+    nextAttemptNanos = System.nanoTime();
+  }
+
+  /** Ends the session without invalidating its rows. The next one starts after a delay. */
+  void endSession() {
+    session = null;
+    isFetching = false;
+    lagRecords = 0;
+    nextAttemptNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+  }
+
+  /**
+   * Returns whether the position is the start of a stripe whose predecessor may not be committed.
+   */
+  boolean followsOtherStripe() {
+    return share.isStriped()
+        && !position.equals(sessionStart)
+        && position.nextOffset() % share.stripeLength() == 0;
+  }
+
+  /** A stripe also reads the record before it, whose batch the preceding stripe must end in. */
+  boolean needsPrecedingBatch() {
+    return position.fingerprint() == null && followsOtherStripe();
+  }
+
+  /** Returns why {@code batch} must not follow the position, or null. */
+  @Nullable String findStopReason(FetchResult.SourceBatch batch) {
+    RecordBatch header = batch.header();
+    if (position.lostTimestampMillis() instanceof Long lostMillis
+        && header.maxTimestamp() <= lostMillis) {
+      return "The records from offset %d are not newer than those that Kafka had lost, so they may be saved ones that have returned"
+          .formatted(position.nextOffset());
+    }
+    return OpenTransactions.findEvent(batch) instanceof OpenTransactions.Event event
+        ? OpenTransactions.findContradiction(listOpenTransactions(header), event)
+        : null;
+  }
+
+  /** {@code nextOffset} is in {@code batch}, at its end, or in the gap before it. */
+  void advancePosition(FetchResult.SourceBatch batch, long nextOffset) {
+    RecordBatch header = batch.header();
+    boolean isInBatch = header.baseOffset() < nextOffset;
+    List<OpenTransaction> transactions = listOpenTransactions(header);
+    if (isInBatch && OpenTransactions.findEvent(batch) instanceof OpenTransactions.Event event) {
+      transactions = OpenTransactions.applyEvent(transactions, event);
+      if (share.isStriped()) {
+        firstEventsByProducerId.putIfAbsent(event.producerId(), event);
+      }
+    }
+    position =
+        new SourcePosition(
+            position.topicId(),
+            nextOffset,
+            isInBatch ? header.partitionLeaderEpoch() : -1,
+            batch.createFingerprint(),
+            transactions,
+            null);
+  }
+
+  /** Returns the range that is not yet in a segment, and starts the next one. */
+  ReadSession.Range takeRange() {
+    var range =
+        new ReadSession.Range(
+            Objects.requireNonNull(session),
+            rangeStart,
+            position,
+            Map.copyOf(firstEventsByProducerId));
+    rangeStart = position;
+    firstEventsByProducerId.clear();
+    return range;
+  }
+
+  /** Returns none if log compaction may have removed a marker before or in {@code next}. */
+  private List<OpenTransaction> listOpenTransactions(RecordBatch next) {
+    return next.baseOffset() > position.nextOffset() || Objects.equals(next.countOrNull(), 0)
+        ? List.of()
+        : position.openTransactions();
+  }
+
+  boolean hasValidSession() {
+    ReadSession current = session;
+    return current != null && current.isValid();
+  }
+
+  void invalidateSession() {
+    ReadSession current = session;
+    if (current != null) {
+      current.invalidate();
+    }
+  }
+}

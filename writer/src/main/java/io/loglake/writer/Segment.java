@@ -1,0 +1,40 @@
+package io.loglake.writer;
+
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.LongVector;
+import io.loglake.ingest.json.RecordConverter;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** The converted records of one reader over a short time, with one range per partition. */
+record Segment(RecordConverter.Batches batches, List<ReadSession.Range> ranges) {
+  /** Returns the rows and ranges of the given sessions. */
+  Segment retainSessions(TableSchema schema, Set<ReadSession> sessions) {
+    List<ReadSession.Range> retained =
+        ranges.stream().filter(range -> sessions.contains(range.session())).toList();
+    if (retained.size() == ranges.size()) {
+      return this;
+    }
+    BitSet partitions = new BitSet();
+    retained.forEach(range -> partitions.set(range.getPartition()));
+    return new Segment(
+        new RecordConverter.Batches(
+            retainPartitions(batches.rows(), schema, partitions),
+            retainPartitions(batches.rejectedRows(), TableSchema.REJECTED_RECORDS, partitions)),
+        retained);
+  }
+
+  private static Batch retainPartitions(Batch batch, TableSchema schema, BitSet partitions) {
+    LongVector partitionColumn =
+        (LongVector) batch.getColumn(schema.getColumnIndex(Column.SOURCE_PARTITION.fieldId()));
+    int[] rows =
+        IntStream.range(0, batch.rowCount())
+            .filter(row -> partitions.get((int) partitionColumn.values()[row]))
+            .toArray();
+    return batch.gather(rows, rows.length);
+  }
+}

@@ -1,0 +1,176 @@
+package io.loglake.writer;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.RateLimiter;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.ingest.IngestSettings;
+import io.loglake.ingest.PositionFingerprints;
+import io.loglake.ingest.SourceTopics;
+import io.loglake.ingest.StoppedPartition;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes records from the topics that LogLake created, once every table that reads them has
+ * committed them in a catalog backup that is at least {@code kafka.trim_delay} old.
+ */
+final class TopicTrimmer {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicTrimmer.class);
+
+  private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(5);
+
+  private final WriterContext context;
+  private final long delayNanos;
+  private final Deque<Backup> backups = new ArrayDeque<>();
+  private final RateLimiter warningLimiter = RateLimiter.create(1.0 / 3600);
+
+  private record Backup(
+      long snapshotId, long seenNanos, Map<Long, Map<Integer, SourcePosition>> positionsByTable) {
+    Map<Integer, SourcePosition> getPositions(TableSnapshot table) {
+      return positionsByTable.getOrDefault(table.getDefinition().tableId(), Map.of());
+    }
+  }
+
+  TopicTrimmer(WriterContext context) {
+    this.context = context;
+    delayNanos = context.node().settings().get(IngestSettings.TRIM_DELAY).toNanos();
+  }
+
+  void trimTopics() {
+    if (!TrimOwnership.allowsTrimming(context.catalog(), context.node().settings())) {
+      if (warningLimiter.tryAcquire()) {
+        LOG.warn(
+            "Topics are not trimmed, because this catalog may have been restored from a copy of the object store. If the original cluster is gone, set retention.ms on them");
+      }
+      return;
+    }
+    long snapshotId = context.catalog().getBackupSnapshotId();
+    if (snapshotId == 0) {
+      // The catalog is suspended or was restored, so the earlier backups may not be its own.
+      backups.clear();
+      return;
+    }
+    if (backups.isEmpty() || backups.getLast().snapshotId() != snapshotId) {
+      try (CatalogSnapshot snapshot = context.catalog().openSnapshot(snapshotId)) {
+        backups.add(
+            new Backup(
+                snapshotId,
+                System.nanoTime(),
+                snapshot.getTables().stream()
+                    .collect(
+                        Collectors.toMap(
+                            table -> table.getDefinition().tableId(),
+                            TableSnapshot::getSourcePositions))));
+      }
+    }
+    Backup newestBackup = backups.getLast();
+    Backup backup = null;
+    while (!backups.isEmpty() && System.nanoTime() - backups.getFirst().seenNanos() >= delayNanos) {
+      backup = backups.removeFirst();
+    }
+    if (backup != null) {
+      trimBelowBackups(backup, newestBackup);
+    }
+  }
+
+  /** After a restore, {@code newestBackup} can have lower positions than {@code backup}. */
+  private void trimBelowBackups(Backup backup, Backup newestBackup) {
+    try (CatalogSnapshot latest = context.catalog().openLatestSnapshot()) {
+      for (var tablesOfTopic :
+          latest.getTables().stream()
+              .filter(SourceTopics::hasTopic)
+              .collect(
+                  Collectors.groupingBy(table -> SourceTopics.getTopicName(table.getDefinition())))
+              .entrySet()) {
+        try {
+          Optional<SourceTopics.Topic> foundTopic =
+              context.topics().findTopic(tablesOfTopic.getKey());
+          foundTopic.ifPresent(context.topics()::completeCreation);
+          foundTopic
+              .filter(context.topics()::isOwnedTopic)
+              .ifPresent(topic -> trimTopic(topic, tablesOfTopic.getValue(), backup, newestBackup));
+        } catch (LogLakeException exception) {
+          LOG.warn("Cannot trim topic {}: {}", tablesOfTopic.getKey(), exception.getMessage());
+          // The next call retries, even if no newer backup is written.
+          if (!backup.equals(backups.peekFirst())) {
+            backups.addFirst(backup);
+          }
+        }
+      }
+    }
+  }
+
+  private void trimTopic(
+      SourceTopics.Topic topic, List<TableSnapshot> tables, Backup backup, Backup newestBackup) {
+    List<Map<Integer, SourcePosition>> bounds =
+        tables.stream()
+            .flatMap(
+                table ->
+                    Stream.of(
+                        table.getSourcePositions(),
+                        backup.getPositions(table),
+                        newestBackup.getPositions(table)))
+            .toList();
+    Set<Integer> stoppedPartitions =
+        tables.stream()
+            .flatMap(table -> StoppedPartition.findAll(context.catalog(), table).keySet().stream())
+            .collect(Collectors.toSet());
+    Map<Integer, Long> offsets = new HashMap<>();
+    for (int partition = 0; partition < topic.partitionCount(); partition++) {
+      long offset = stoppedPartitions.contains(partition) ? 0 : Long.MAX_VALUE;
+      for (Map<Integer, SourcePosition> positions : bounds) {
+        SourcePosition position = positions.get(partition);
+        // The last committed record stays: readers compare its batch with the fingerprint.
+        offset =
+            Math.min(
+                offset,
+                position != null && position.topicId().equals(topic.topicId())
+                    ? position.nextOffset() - 1
+                    : 0);
+      }
+      if (offset > 0) {
+        offsets.put(partition, offset);
+      }
+    }
+    context
+        .topics()
+        .listOffsets(
+            topic.name(), List.copyOf(offsets.keySet()), OffsetSpec.earliest(), OFFSET_TIMEOUT)
+        .forEach((partition, startOffset) -> offsets.remove(partition, startOffset));
+    Set<Integer> trimmablePartitions = Set.copyOf(offsets.keySet());
+    // A log that was truncated and has grown again holds unsaved records below the positions.
+    var fingerprints = new PositionFingerprints(context.topics(), topic);
+    for (TableSnapshot table : tables) {
+      offsets
+          .keySet()
+          .retainAll(
+              fingerprints.findIntactPartitions(
+                  Maps.filterKeys(table.getSourcePositions(), offsets::containsKey)));
+    }
+    if (!offsets.isEmpty()) {
+      context.topics().deleteRecords(topic, offsets);
+    }
+    if (offsets.size() < trimmablePartitions.size()) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "Kafka did not serve the last saved batch: partitions="
+              + Sets.difference(trimmablePartitions, offsets.keySet()));
+    }
+  }
+}

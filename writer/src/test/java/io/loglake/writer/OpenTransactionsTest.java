@@ -1,0 +1,86 @@
+package io.loglake.writer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.SourcePosition.OpenTransaction;
+import io.loglake.ingest.fetch.FetchResult.SourceBatch;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+class OpenTransactionsTest {
+  private static final long PRODUCER_ID = 7;
+
+  @Test
+  void stopsIfTheProducerEpochRisesWithoutAMarker() {
+    PartitionTask task = readBatches(createBatch(0, 0));
+
+    assertThat(task.findStopReason(createBatch(1, 1))).contains("from offset 0", "no marker");
+    assertThat(task.findStopReason(createBatch(1, 0))).isNull();
+  }
+
+  @Test
+  void acceptsAHigherEpochInAndAfterAMarker() {
+    PartitionTask task =
+        readBatches(
+            createBatch(0, 0), createMarker(1, ControlRecordType.COMMIT), createBatch(2, 1));
+
+    assertThat(task.position.openTransactions())
+        .containsExactly(new OpenTransaction(PRODUCER_ID, (short) 1, 2, false));
+  }
+
+  @Test
+  void acceptsAGapThatMayHaveHeldTheMarker() {
+    assertThat(readBatches(createBatch(0, 0)).findStopReason(createBatch(2, 1))).isNull();
+  }
+
+  @Test
+  void passesOnlyUnfinishedTransactionsThroughAStripe() {
+    var finished = new OpenTransaction(PRODUCER_ID, (short) 0, 0, false);
+    var unfinished = new OpenTransaction(PRODUCER_ID + 1, (short) 0, 0, true);
+    List<OpenTransaction> inherited = List.of(finished, unfinished);
+
+    ReadSession.Range committing =
+        readBatches(createMarker(0, ControlRecordType.COMMIT)).takeRange();
+    ReadSession.Range aborting = readBatches(createMarker(0, ControlRecordType.ABORT)).takeRange();
+
+    assertThat(committing.inheritTransactions(inherited).end().openTransactions())
+        .containsExactly(unfinished);
+    assertThat(aborting.inheritTransactions(inherited)).isNull();
+  }
+
+  private static PartitionTask readBatches(SourceBatch... batches) {
+    var task = new PartitionTask(new PartitionShare(0, 100, 0, 2));
+    task.startSession(new SourcePosition("topic", 0, -1));
+    for (SourceBatch batch : batches) {
+      assertThat(task.findStopReason(batch)).isNull();
+      task.advancePosition(batch, batch.header().nextOffset());
+    }
+    return task;
+  }
+
+  private static SourceBatch createBatch(long offset, int producerEpoch) {
+    MemoryRecords records =
+        MemoryRecords.withTransactionalRecords(
+            offset,
+            Compression.NONE,
+            PRODUCER_ID,
+            (short) producerEpoch,
+            0,
+            0,
+            new SimpleRecord(new byte[1]));
+    return new SourceBatch(records.firstBatch(), records.buffer(), true);
+  }
+
+  private static SourceBatch createMarker(long offset, ControlRecordType type) {
+    MemoryRecords records =
+        MemoryRecords.withEndTransactionMarker(
+            offset, 0, 0, PRODUCER_ID, (short) 1, new EndTransactionMarker(type, 0));
+    return new SourceBatch(records.firstBatch(), records.buffer(), false);
+  }
+}
