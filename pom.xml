@@ -37,6 +37,8 @@
     <maven.compiler.target>25</maven.compiler.target>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <error-prone.flags>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepDisableAllWarnings</error-prone.flags>
+    <!-- Independent of maven.test.skip, because Maven still resolves test dependencies with it. -->
+    <test-jar.skip>true</test-jar.skip>
   </properties>
 
   <dependencyManagement>
@@ -159,6 +161,14 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
+        <configuration>
+          <skip>${test-jar.skip}</skip>
+        </configuration>
+        <executions>
+          <execution>
+            <goals><goal>test-jar</goal></goals>
+          </execution>
+        </executions>
       </plugin>
       <!-- Compiles the test annotations in testing/ into every module's tests. -->
       <plugin>

@@ -8,6 +8,11 @@
   </parent>
   <artifactId>loglake-writer</artifactId>
 
+  <properties>
+    <!-- The tests of importer use this module's test cluster. -->
+    <test-jar.skip>false</test-jar.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.loglake</groupId>
@@ -47,19 +52,6 @@
           <!-- These tests mostly wait for Kafka's timers. -->
           <forkCount>2</forkCount>
         </configuration>
-      </plugin>
-      <!-- The tests of importer use this module's test cluster. -->
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <executions>
-          <execution>
-            <goals><goal>test-jar</goal></goals>
-            <configuration>
-              <!-- Maven resolves this jar even with maven.test.skip. -->
-              <skip>false</skip>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>
