@@ -27,8 +27,8 @@
     <module>sql</module>
     <module>iceberg</module>
     <module>server</module>
-    <module>bench</module>
     <module>cli</module>
+    <module>bench</module>
     <module>integration-tests</module>
   </modules>
 

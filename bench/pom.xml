@@ -9,14 +9,10 @@
   <artifactId>loglake-bench</artifactId>
 
   <dependencies>
+    <!-- bin/loglake adds only this module's own jar to the class path of loglake-cli. -->
     <dependency>
       <groupId>io.loglake</groupId>
-      <artifactId>loglake-server</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.loglake</groupId>
-      <artifactId>loglake-workload</artifactId>
+      <artifactId>loglake-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -62,11 +62,12 @@ build_if_stale() {
     is_build_complete && exit 0
     echo "Building LogLake (log: $tools_directory/build.log)" >&2
     cd "$root"
-    "$maven" -B -T1C -pl cli -am -Dmaven.test.skip=true package >"$tools_directory/build.log" 2>&1 9>&- </dev/null ||
+    "$maven" -B -T1C -pl bench -am -Dmaven.test.skip=true package >"$tools_directory/build.log" 2>&1 9>&- </dev/null ||
       exit_with_error "the build failed: $(grep -m 1 -E '^\[ERROR\] [^C]' "$tools_directory/build.log")"
     find "$tools_directory/builds" -mindepth 1 -maxdepth 1 -mtime +7 -exec rm -rf {} +
     rm -rf "$library_directory" "$library_directory.partial"
-    mkdir "$library_directory.partial"
+    mkdir -p "$library_directory.partial/bench"
+    cp bench/target/loglake-bench-*.jar "$library_directory.partial/bench"
     IFS=: read -ra jars <<<"$(<cli/target/classpath.txt)"
     for jar in "${jars[@]}" "$PWD"/cli/target/loglake-cli-*.jar; do
       case $jar in

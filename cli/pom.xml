@@ -11,7 +11,12 @@
   <dependencies>
     <dependency>
       <groupId>io.loglake</groupId>
-      <artifactId>loglake-bench</artifactId>
+      <artifactId>loglake-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.loglake</groupId>
+      <artifactId>loglake-workload</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.loglake</groupId>
-      <artifactId>loglake-cli</artifactId>
+      <artifactId>loglake-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ServiceLoader;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -35,7 +36,6 @@ import picocli.CommandLine.ScopeType;
       CatalogCommand.class,
       ConfigCommand.class,
       NodeCommand.class,
-      BenchCommand.class,
     })
 public final class Main {
   private Main() {}
@@ -58,8 +58,9 @@ public final class Main {
 
   /** Returns the parser of all commands, for tests that run one in their own process. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
-        .setCaseInsensitiveEnumValuesAllowed(true)
+    CommandLine root = new CommandLine(new Main());
+    ServiceLoader.load(CommandPlugin.class).forEach(root::addSubcommand);
+    return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .registerConverter(Duration.class, text -> convertValue(Units::parseDuration, text))
         .setParameterExceptionHandler(

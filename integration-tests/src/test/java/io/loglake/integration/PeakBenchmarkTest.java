@@ -48,11 +48,11 @@ class PeakBenchmarkTest {
   void verifiesAnswersOfRunThatResumesTheRecordStream(@TempDir Path output) throws IOException {
     Path configuration = TestCluster.getShared().getLocalCluster().getConfigurationFile();
     String load =
-        "load --table peak --warmup 1s --duration 6s --scan-clients 6 --connections 20 --lookups 10 --samples 30";
+        "load --table peak --warmup 1s --duration 6s --scan-clients 6 --connections 20 --lookups 10 --samples 90";
 
     runParts(configuration, 2, "backfill --table peak --scale 0.001 --history 200s --partitions 4");
     runParts(configuration, 1, load + " --run first");
-    runParts(configuration, 1, load + " --run second");
+    runParts(configuration, 1, load + " --run second --varied-clients 3 --varied-after 2s");
     runParts(configuration, 2, "oracle --run second");
     JsonNode report =
         Json.MAPPER.readTree(
@@ -63,6 +63,9 @@ class PeakBenchmarkTest {
     assertThat(report.get("verified_count").asInt())
         .isPositive()
         .isEqualTo(report.get("sample_count").asInt());
+    assertThat(report.get("varied_sample_count").asInt()).isPositive();
+    assertThat(report.at("/phases/normal/varied_scans/count").asInt(-1)).isZero();
+    assertThat(report.at("/phases/with_varied/funnel/count").asInt()).isPositive();
     assertThat(output.resolve("scan-latency.svg")).content().startsWith("<svg");
   }
 }

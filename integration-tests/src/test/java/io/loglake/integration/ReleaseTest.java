@@ -47,6 +47,19 @@ class ReleaseTest {
                 "")
             .requireSuccess();
 
+    assertThat(installation.resolve("lib")).isDirectoryNotContaining("glob:**/loglake-bench-*");
+    assertThat(
+            Programs.run(
+                    List.of(
+                        installation.resolve("bin/loglake").toString(),
+                        "bench",
+                        "peers",
+                        "--print-sql",
+                        "--shapes",
+                        "funnel_plain"),
+                    "")
+                .requireSuccess())
+        .contains("window_funnel(");
     assertThat(output)
         .contains("== Funnel", "== Campaign report", "== User lookup", "Freshness: ")
         .doesNotContain("(0 rows)");

@@ -37,7 +37,7 @@ public final class EventBatchBuilder {
 
   private final long[][] numbers;
   private final VectorBuilder urls = new VectorBuilder(DataType.VARCHAR);
-  private final TextBuffer buffer = new TextBuffer();
+  private final AsciiBuffer buffer = new AsciiBuffer();
   private final int[] propertyOffsets;
   private final int[] propertyKeys;
   private final int[] propertyValues;

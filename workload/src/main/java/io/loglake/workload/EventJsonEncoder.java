@@ -2,7 +2,7 @@ package io.loglake.workload;
 
 /** Encodes events as the JSON that producers send. Not thread-safe. */
 public final class EventJsonEncoder {
-  private final TextBuffer buffer = new TextBuffer();
+  private final AsciiBuffer buffer = new AsciiBuffer();
 
   /** Returns the current event of {@code event} as one JSON object. */
   public byte[] encodeEvent(Session event) {

@@ -1,11 +1,8 @@
 package io.loglake.workload;
 
-import io.loglake.core.table.Column;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -59,45 +56,30 @@ public final class EventSchema {
 
   /** Returns the DDL of the reference table, which reads the topic {@code tableName}. */
   public static String getCreateTableSql(String tableName, int kafkaPartitionCount) {
-    String columns =
-        TABLE_SCHEMA.columns().stream()
-            .filter(column -> !column.isHidden())
-            .map(
-                column ->
-                    column.name() + " " + column.type() + (column.nullable() ? "" : " NOT NULL"))
-            .collect(Collectors.joining(", "));
-    return ("CREATE TABLE %s (%s) WITH (time_column = 'event_time', partition_by = 'event_type', bucket_by = 'user_id', kafka_topic = '%s', kafka_partitions = '%d')")
-        .formatted(tableName, columns, tableName, kafkaPartitionCount);
+    return SchemaBuilder.formatCreateTableSql(TABLE_SCHEMA, tableName, kafkaPartitionCount);
   }
 
   private static TableSchema createTableSchema() {
-    List<Column> columns = new ArrayList<>();
-    addColumn(columns, "event_id", DataType.BIGINT, false);
-    int timeFieldId = addColumn(columns, "event_time", DataType.TIMESTAMP, false);
-    int typeFieldId = addColumn(columns, "event_type", DataType.VARCHAR, false);
-    int userFieldId = addColumn(columns, "user_id", DataType.BIGINT, true);
-    addColumn(columns, "session_id", DataType.BIGINT, true);
-    addColumn(columns, "campaign_id", DataType.INTEGER, true);
-    addColumn(columns, "channel", DataType.VARCHAR, true);
-    addColumn(columns, "page", DataType.VARCHAR, true);
-    addColumn(columns, "url", DataType.VARCHAR, true);
-    addColumn(columns, "item_id", DataType.BIGINT, true);
-    addColumn(columns, "shop_id", DataType.INTEGER, true);
-    addColumn(columns, "category_id", DataType.INTEGER, true);
-    addColumn(columns, "platform", DataType.VARCHAR, true);
-    addColumn(columns, "app_version", DataType.VARCHAR, true);
-    addColumn(columns, "region", DataType.VARCHAR, true);
-    addColumn(columns, "duration_ms", DataType.INTEGER, true);
-    addColumn(columns, "amount", DataType.createDecimal(12, 2), true);
-    addColumn(columns, "properties", DataType.MAP, true);
-    columns.addAll(Column.HIDDEN_COLUMNS);
-    return new TableSchema(List.copyOf(columns), userFieldId, timeFieldId, List.of(typeFieldId));
-  }
-
-  private static int addColumn(List<Column> columns, String name, DataType type, boolean nullable) {
-    int fieldId = Column.FIRST_USER_FIELD_ID + Column.FIELD_ID_STEP * columns.size();
-    columns.add(new Column(fieldId, name, type, nullable));
-    return fieldId;
+    return new SchemaBuilder()
+        .addRequiredColumn("event_id", DataType.BIGINT)
+        .addRequiredColumn("event_time", DataType.TIMESTAMP)
+        .addRequiredColumn("event_type", DataType.VARCHAR)
+        .addColumn("user_id", DataType.BIGINT)
+        .addColumn("session_id", DataType.BIGINT)
+        .addColumn("campaign_id", DataType.INTEGER)
+        .addColumn("channel", DataType.VARCHAR)
+        .addColumn("page", DataType.VARCHAR)
+        .addColumn("url", DataType.VARCHAR)
+        .addColumn("item_id", DataType.BIGINT)
+        .addColumn("shop_id", DataType.INTEGER)
+        .addColumn("category_id", DataType.INTEGER)
+        .addColumn("platform", DataType.VARCHAR)
+        .addColumn("app_version", DataType.VARCHAR)
+        .addColumn("region", DataType.VARCHAR)
+        .addColumn("duration_ms", DataType.INTEGER)
+        .addColumn("amount", DataType.createDecimal(12, 2))
+        .addColumn("properties", DataType.MAP)
+        .buildSchema("user_id", "event_time", "event_type");
   }
 
   private static List<String> createNames(String prefix, int count) {

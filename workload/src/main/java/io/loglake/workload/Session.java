@@ -204,12 +204,12 @@ public final class Session {
   }
 
   public String getUrl() {
-    TextBuffer buffer = new TextBuffer();
+    AsciiBuffer buffer = new AsciiBuffer();
     appendUrl(buffer, getPageIndex(), getItemId());
     return new String(buffer.toBytes(), StandardCharsets.US_ASCII);
   }
 
-  void appendUrl(TextBuffer buffer, int pageIndex, int itemId) {
+  void appendUrl(AsciiBuffer buffer, int pageIndex, int itemId) {
     buffer
         .append("https://shop.example.com/p/")
         .append(pageIndex)

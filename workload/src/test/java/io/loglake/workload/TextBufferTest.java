@@ -15,7 +15,7 @@ final class TextBufferTest {
         .flatMap(power -> LongStream.of(power - 1, power, power + 1, Long.MAX_VALUE))
         .forEach(
             number ->
-                assertThat(new TextBuffer().append("x").append(number).toBytes())
+                assertThat(new AsciiBuffer().append("x").append(number).toBytes())
                     .asString(StandardCharsets.US_ASCII)
                     .isEqualTo("x" + number));
   }

@@ -1,6 +1,6 @@
 package io.loglake.bench.fanout;
 
-import io.loglake.bench.ReferenceTable;
+import io.loglake.bench.ProfileTables;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.LocalCatalog;
 import io.loglake.core.Json;
@@ -23,6 +23,7 @@ import io.loglake.rpc.RpcOptions;
 import io.loglake.rpc.Tls;
 import io.loglake.sql.SqlService;
 import io.loglake.sql.SqlSession;
+import io.loglake.workload.profile.TableProfile;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -68,7 +69,8 @@ final class FanOutCluster implements AutoCloseable {
   /** Starts the nodes and waits for the layout of a table whose rows span {@code times}. */
   FanOutCluster(
       int nodeCount, TimeRange times, SampledScans scans, Path directory, Settings settings) {
-    long tableId = ReferenceTable.createTable(catalog, TABLE_NAME, Map.of()).tableId();
+    long tableId =
+        ProfileTables.createTable(TableProfile.REFERENCE, catalog, TABLE_NAME, Map.of()).tableId();
     long rowCount = ROWS_PER_NODE * nodeCount;
     Map<Integer, Long> hotRowCounts = new HashMap<>();
     HOT_KEY_SHARES.forEach(

@@ -2,7 +2,7 @@ package io.loglake.bench.fanout;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.loglake.bench.TextTable;
+import io.loglake.bench.MarkdownTable;
 import io.loglake.bench.query.Attribute;
 import io.loglake.bench.query.WorkloadQuery;
 import io.loglake.bench.query.WorkloadQuery.Campaign;
@@ -126,8 +126,8 @@ public final class FanOutCommand implements Callable<Integer> {
     // The first execution computes the samples' results.
     shapes.forEach(shape -> runQueries(session, shape, Duration.ZERO));
     shapes.forEach(shape -> runQueries(session, shape, duration));
-    TextTable table =
-        new TextTable(
+    MarkdownTable table =
+        new MarkdownTable(
             "Shape",
             "CPU a node (us)",
             "Bytes a node (kB)",
@@ -156,7 +156,7 @@ public final class FanOutCommand implements Callable<Integer> {
   }
 
   private Cost measureShape(
-      FanOutCluster cluster, SqlSession session, Shape shape, TextTable table) {
+      FanOutCluster cluster, SqlSession session, Shape shape, MarkdownTable table) {
 
     cluster.callCount.reset();
     cluster.receivedBytesByAddress.clear();

@@ -1,7 +1,7 @@
 package io.loglake.bench.fresh;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.loglake.bench.ReferenceTable;
+import io.loglake.bench.ProfileTables;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.Checkpoint.SourceRange;
@@ -14,6 +14,7 @@ import io.loglake.core.table.Shard;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.format.EncodedFile;
 import io.loglake.scan.ScanService;
+import io.loglake.workload.profile.TableProfile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +40,8 @@ final class CacheLoad {
       throws IOException {
     var catalog = new LocalCatalog();
     var store = new MemoryObjectStore();
-    long tableId = ReferenceTable.createTable(catalog, "events", Map.of()).tableId();
+    long tableId =
+        ProfileTables.createTable(TableProfile.REFERENCE, catalog, "events", Map.of()).tableId();
 
     long fileCount = duration.toSeconds() * FILES_PER_SECOND;
     try (var scans =

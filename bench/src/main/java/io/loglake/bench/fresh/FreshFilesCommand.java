@@ -2,7 +2,7 @@ package io.loglake.bench.fresh;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.loglake.bench.TextTable;
+import io.loglake.bench.MarkdownTable;
 import io.loglake.bench.query.Dataset;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
@@ -97,7 +97,7 @@ public final class FreshFilesCommand implements Callable<Integer> {
                             / Buckets.BUCKET_COUNT
                         == 1));
     var table =
-        new TextTable(
+        new MarkdownTable(
             "File",
             "Rows",
             "MB",

@@ -97,7 +97,10 @@ final class BacklogBenchmark {
         figures.getMedian("LogLake" + TOTAL_RATE) / figures.getMedian(name + TOTAL_RATE));
   }
 
-  /** A lone level-1 file is never merged, so the end shows as idle writers and no level-0 file. */
+  /**
+   * The end shows as idle writers and no level-0 file. The later rewrite of a single level-1 file,
+   * which adds its secondary indexes, is not measured.
+   */
   private boolean isCompactionFinished(long tableId) {
     if (cluster.listFiles(tableId).stream().anyMatch(file -> file.level() == 0)) {
       return false;

@@ -1,6 +1,6 @@
 package io.loglake.bench.ingest;
 
-import io.loglake.bench.TextTable;
+import io.loglake.bench.MarkdownTable;
 import io.loglake.core.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ final class Figures {
   }
 
   String formatTable() {
-    TextTable table = new TextTable("Figure", "Median", "Rounds");
+    MarkdownTable table = new MarkdownTable("Figure", "Median", "Rounds");
     valuesByName.forEach(
         (name, values) ->
             table.addRow(

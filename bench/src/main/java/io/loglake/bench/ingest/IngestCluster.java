@@ -1,7 +1,7 @@
 package io.loglake.bench.ingest;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.loglake.bench.ReferenceTable;
+import io.loglake.bench.ProfileTables;
 import io.loglake.bench.peak.NodeCounters;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
@@ -17,6 +17,7 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.LocalCluster;
+import io.loglake.workload.profile.TableProfile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,7 +130,9 @@ final class IngestCluster implements AutoCloseable {
 
   /** Creates the reference table, which starts reading the topic from its beginning. */
   long createTable(String name) {
-    return ReferenceTable.createTable(getCatalog(), name, Map.of("kafka_topic", TOPIC)).tableId();
+    return ProfileTables.createTable(
+            TableProfile.REFERENCE, getCatalog(), name, Map.of("kafka_topic", TOPIC))
+        .tableId();
   }
 
   <T> T readTable(long tableId, Function<TableSnapshot, T> reader) {

@@ -17,12 +17,12 @@ final class CampaignOracle implements QueryOracle {
   private static final int COUNTER_COUNT = Measure.values().length;
 
   private final Campaign query;
-  private final RowFilter filter;
+  private final SnapshotFilter filter;
   private final PartialAnswer answer;
   private final Int2LongOpenHashMap lastUserNumberByGroup = new Int2LongOpenHashMap();
   private long userNumber = 1;
 
-  CampaignOracle(Campaign query, RowFilter filter, PartialAnswer answer) {
+  CampaignOracle(Campaign query, SnapshotFilter filter, PartialAnswer answer) {
     this.query = query;
     this.filter = filter;
     this.answer = answer;

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  */
 final class FunnelOracle implements QueryOracle {
   private final Funnel query;
-  private final RowFilter filter;
+  private final SnapshotFilter filter;
   private final PartialAnswer answer;
   private final int[] stepTypes;
 
@@ -26,7 +26,7 @@ final class FunnelOracle implements QueryOracle {
   /** By position in {@link #groups} and step, the times relative to the start of the range. */
   private final List<TimeSet[]> timesByGroup = new ArrayList<>();
 
-  FunnelOracle(Funnel query, RowFilter filter, PartialAnswer answer) {
+  FunnelOracle(Funnel query, SnapshotFilter filter, PartialAnswer answer) {
     this.query = query;
     this.filter = filter;
     this.answer = answer;

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -52,7 +53,20 @@ public final class Oracle {
       Dataset dataset, long endMillis, List<Sample> samples, int part, int partCount) {
     List<PartialAnswer> answers =
         Stream.generate(PartialAnswer::createEmpty).limit(samples.size()).toList();
-    List<Task> tasks = planTasks(dataset, endMillis, samples);
+    List<Consumer<List<SnapshotCuts.Cut>>> tasks = new ArrayList<>();
+    for (int index : IntStream.range(0, samples.size()).toArray()) {
+      if (samples.get(index).query() instanceof WorkloadQuery.Varied varied) {
+        tasks.add(
+            cuts ->
+                answers
+                    .get(index)
+                    .records()
+                    .addAll(VariedOracle.computeRows(dataset, varied, cuts.get(index))));
+      }
+    }
+    for (Task task : planTasks(dataset, endMillis, samples)) {
+      tasks.add(cuts -> runTask(task, dataset, samples, cuts, answers));
+    }
     if (part >= tasks.size()) {
       return answers;
     }
@@ -60,32 +74,31 @@ public final class Oracle {
     try (ExecutorService executor =
         Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
       IntStream.iterate(part, index -> index < tasks.size(), index -> index + partCount)
-          .mapToObj(
-              index ->
-                  executor.submit(() -> runTask(tasks.get(index), dataset, samples, cuts, answers)))
+          .mapToObj(index -> executor.submit(() -> tasks.get(index).accept(cuts)))
           .toList()
           .forEach(Futures::await);
     }
     return answers;
   }
 
-  /** Returns the longest tasks first. */
+  /** Returns the tasks of the reference classes, the longest first. */
   private static List<Task> planTasks(Dataset dataset, long endMillis, List<Sample> samples) {
     List<Task> tasks = new ArrayList<>();
-    if (samples.isEmpty()) {
-      return tasks;
-    }
     EventGenerator generator = dataset.generator();
     long endIndex = generator.findSessionIndex(endMillis + 1);
     ToLongFunction<Integer> getFirstIndex =
         index ->
-            RowFilter.findFirstSessionIndex(
+            SnapshotFilter.findFirstSessionIndex(
                 dataset, OracleTask.getRange(samples.get(index).query()));
     List<Integer> indexes =
         IntStream.range(0, samples.size())
+            .filter(index -> !(samples.get(index).query() instanceof WorkloadQuery.Varied))
             .boxed()
             .sorted(Comparator.comparingLong(getFirstIndex))
             .toList();
+    if (indexes.isEmpty()) {
+      return tasks;
+    }
     Map<Optional<Attribute>, List<Integer>> indexesByGroup =
         indexes.stream()
             .collect(
@@ -147,6 +160,7 @@ public final class Oracle {
       case Lookup lookup -> LookupOracle.formatRows(lookup, answer);
       case Campaign campaign -> CampaignOracle.formatRows(campaign, answer);
       case Funnel funnel -> FunnelOracle.formatRows(funnel, answer);
+      case WorkloadQuery.Varied _ -> answer.records();
     };
   }
 
@@ -158,23 +172,5 @@ public final class Oracle {
                 ? Comparator.comparing(attribute::formatValue)
                 : Comparator.<Integer>naturalOrder())
         .toList();
-  }
-
-  /** Describes the first difference between two answers, if there is one. */
-  public static Optional<String> findDifference(
-      List<List<String>> expected, List<List<String>> actual) {
-    return IntStream.range(0, Math.max(expected.size(), actual.size()))
-        .filter(
-            row ->
-                row >= Math.min(expected.size(), actual.size())
-                    || !expected.get(row).equals(actual.get(row)))
-        .mapToObj(
-            row ->
-                "row %d: expected %s, got %s"
-                    .formatted(
-                        row,
-                        row < expected.size() ? expected.get(row) : "no row",
-                        row < actual.size() ? actual.get(row) : "no row"))
-        .findFirst();
   }
 }

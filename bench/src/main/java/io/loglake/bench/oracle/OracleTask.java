@@ -23,11 +23,11 @@ final class OracleTask {
   private final List<Evaluation> userEvaluations = new ArrayList<>();
 
   private static final class Evaluation {
-    final RowFilter filter;
+    final SnapshotFilter filter;
     final QueryOracle oracle;
     boolean hasSession;
 
-    Evaluation(RowFilter filter, QueryOracle oracle) {
+    Evaluation(SnapshotFilter filter, QueryOracle oracle) {
       this.filter = filter;
       this.oracle = oracle;
     }
@@ -44,6 +44,7 @@ final class OracleTask {
       case Lookup _ -> new Range(0, Range.OPEN, 0);
       case Campaign campaign -> campaign.range();
       case Funnel funnel -> funnel.range();
+      case WorkloadQuery.Varied varied -> varied.range();
     };
   }
 
@@ -51,12 +52,12 @@ final class OracleTask {
   PartialAnswer addQuery(WorkloadQuery query, SnapshotCuts.Cut snapshot) {
     PartialAnswer answer = PartialAnswer.createEmpty();
     var filter =
-        new RowFilter(
+        new SnapshotFilter(
             dataset,
             snapshot,
             getRange(query),
             switch (query) {
-              case Lookup _ -> null;
+              case Lookup _, WorkloadQuery.Varied _ -> null;
               case Campaign campaign -> campaign.condition();
               case Funnel funnel -> funnel.condition();
             });
@@ -67,6 +68,8 @@ final class OracleTask {
               case Lookup lookup -> new LookupOracle(lookup, answer);
               case Campaign campaign -> new CampaignOracle(campaign, filter, answer);
               case Funnel funnel -> new FunnelOracle(funnel, filter, answer);
+              case WorkloadQuery.Varied _ ->
+                  throw new IllegalArgumentException("Expected a reference query: " + query);
             }));
     return answer;
   }

@@ -11,7 +11,7 @@ import java.util.List;
  * up.
  *
  * @param countsByGroup the counters of each group, by its value number
- * @param records the rows of a lookup of records
+ * @param records the rows of a lookup of records, or the whole answer of a varied query
  */
 public record PartialAnswer(
     @JsonDeserialize(keyAs = Integer.class, contentAs = long[].class)

@@ -1,9 +1,8 @@
 package io.loglake.bench.peak;
 
-import com.google.common.net.HostAndPort;
+import io.loglake.bench.ProfileTables;
 import io.loglake.bench.peak.BackfillPlan.PlannedFile;
 import io.loglake.bench.query.Dataset;
-import io.loglake.blob.BlobObjectStore;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
@@ -11,8 +10,6 @@ import io.loglake.catalog.CommitResult;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.cluster.NodeInfo;
-import io.loglake.core.cluster.Role;
 import io.loglake.core.config.FileSettings;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
@@ -24,9 +21,6 @@ import io.loglake.format.EncodedFile;
 import io.loglake.format.RowSorter;
 import io.loglake.ingest.CheckpointWriter;
 import io.loglake.server.ClusterConnection;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.NetworkInterface;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,13 +28,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +41,7 @@ import org.jspecify.annotations.Nullable;
  * its files has a fixed offset range, so a repeated run resumes.
  */
 public final class Backfill {
-  private static final int FIRST_SOURCE_PARTITION = 100_000;
   private static final long OFFSETS_PER_FILE = 1L << 26;
-  private static final int MAX_PATH_ATTEMPTS = 4000;
 
   /** The span of the files that compaction converges to. */
   private static final long WINDOW_MILLIS = Duration.ofMinutes(32).toMillis();
@@ -68,7 +58,7 @@ public final class Backfill {
   private final int sourcePartition;
   private final String topicId;
   private final Semaphore encoderPermits;
-  private final Set<String> localNodeIds;
+
   private final CheckpointWriter checkpointWriter;
   private final ExecutorService executor;
   private final Queue<Future<Checkpoint>> checkpoints = new ArrayDeque<>();
@@ -82,7 +72,7 @@ public final class Backfill {
     this.options = options;
     this.part = part;
     catalog = table.getCluster().getCatalog();
-    sourcePartition = FIRST_SOURCE_PARTITION + part.index;
+    sourcePartition = ProfileTables.FIRST_BACKFILL_PARTITION + part.index;
     topicId = table.getTopic().topicId();
     checkpointWriter =
         new CheckpointWriter(
@@ -95,20 +85,14 @@ public final class Backfill {
             options.threadCount + (options.level == 0 ? 0 : 1),
             Thread.ofPlatform().name("backfill-", 0).daemon().factory());
     encoderPermits = new Semaphore(options.threadCount, true);
-    localNodeIds =
-        catalog.getNodes().stream()
-            .filter(Backfill::isLocalBlobNode)
-            .map(NodeInfo::nodeId)
-            .collect(Collectors.toSet());
   }
 
   /** Creates a table unless it exists, and writes all its missing starting rows. */
-  public static Dataset prepareTable(
-      ClusterConnection cluster, String name, DatasetOptions dataset, BackfillOptions options) {
+  public static void prepareTable(
+      ClusterConnection cluster, Dataset dataset, BackfillOptions options) {
     Part part = new Part();
-    try (BenchmarkTable table = BenchmarkTable.create(cluster, name, dataset, options, part)) {
+    try (BenchmarkTable table = BenchmarkTable.create(cluster, dataset, options, part)) {
       new Backfill(table, options, part).writeRows();
-      return table.getDataset();
     }
   }
 
@@ -240,39 +224,11 @@ public final class Backfill {
       DataFileWriter writer = new DataFileWriter(schema, options.level);
       plan.generateRows(
           file, chunk, batches -> writer.appendRows(batches, RowSorter.sortRows(schema, batches)));
-      return writer.getRowCount() == 0 ? null : writer.finishFile(allocatePath());
+      return writer.getRowCount() == 0
+          ? null
+          : writer.finishFile(catalog.allocateFilePath(table.getDefinition().tableId()));
     } finally {
       encoderPermits.release();
-    }
-  }
-
-  /**
-   * Returns a path that has a replica on this machine, if it has a blob node. That saves a third of
-   * the network traffic, and spreads those replicas as evenly as the rows.
-   */
-  private String allocatePath() {
-    long tableId = table.getDefinition().tableId();
-    String path = catalog.allocateFilePath(tableId);
-    if (!localNodeIds.isEmpty()
-        && table.getCluster().getObjectStore() instanceof BlobObjectStore store) {
-      for (int attempt = 0;
-          attempt < MAX_PATH_ATTEMPTS
-              && store.listTargetNodes(path).stream()
-                  .noneMatch(node -> localNodeIds.contains(node.nodeId()));
-          attempt++) {
-        path = catalog.allocateFilePath(tableId);
-      }
-    }
-    return path;
-  }
-
-  private static boolean isLocalBlobNode(NodeInfo node) {
-    try {
-      InetAddress host = InetAddress.getByName(HostAndPort.fromString(node.rpcAddress()).getHost());
-      return node.roles().contains(Role.BLOB)
-          && (host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null);
-    } catch (IOException unresolved) {
-      return false;
     }
   }
 

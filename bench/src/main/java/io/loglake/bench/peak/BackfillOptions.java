@@ -22,4 +22,12 @@ public final class BackfillOptions {
       description =
           "Compaction level of the starting files. With 0, they are written like checkpoints and the cluster's writers compact them. Default: ${DEFAULT-VALUE}, the last.")
   int level = 2;
+
+  public int getThreadCount() {
+    return threadCount;
+  }
+
+  public int getLevel() {
+    return level;
+  }
 }

@@ -1,9 +1,8 @@
 package io.loglake.bench.peak;
 
 import com.google.common.net.HostAndPort;
-import io.loglake.bench.ReferenceTable;
+import io.loglake.bench.ProfileTables;
 import io.loglake.bench.query.Dataset;
-import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -13,12 +12,12 @@ import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.TableDefinition;
-import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.CheckpointWriter;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.config.ServerSettings;
+import io.loglake.workload.profile.TableProfile;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -53,15 +52,12 @@ public final class BenchmarkTable implements AutoCloseable {
 
   /** Opens the table, which part 0 creates if it is missing. No query node is needed. */
   static BenchmarkTable create(
-      ClusterConnection cluster,
-      String name,
-      DatasetOptions options,
-      BackfillOptions backfill,
-      Part part) {
-    Dataset requested = options.createDataset(name, System.currentTimeMillis());
-    if (part.index == 0 && findDefinition(cluster, name).isEmpty()) {
+      ClusterConnection cluster, Dataset requested, BackfillOptions backfill, Part part) {
+    String name = requested.table();
+    if (part.index == 0 && ProfileTables.findDefinition(cluster, name).isEmpty()) {
       TableDefinition table =
-          ReferenceTable.createTable(
+          ProfileTables.createTable(
+              TableProfile.REFERENCE,
               cluster.getCatalog(),
               name,
               Map.of(
@@ -83,25 +79,30 @@ public final class BenchmarkTable implements AutoCloseable {
     }
     long deadlineMillis =
         System.currentTimeMillis() + (part.index == 0 ? 5000 : CREATION_TIMEOUT.toMillis());
-    while (findDefinition(cluster, name).flatMap(table -> findDescription(cluster, table)).isEmpty()
+    while (ProfileTables.findDefinition(cluster, name)
+            .flatMap(table -> findDescription(cluster, table))
+            .isEmpty()
         && System.currentTimeMillis() < deadlineMillis) {
       Schedule.sleepUntil(System.currentTimeMillis() + 500);
     }
     BenchmarkTable table = open(cluster, name);
     Description expected =
         new Description(
-            options.createDataset(name, table.getDataset().liveStartMillis()),
+            requested.withLiveStart(table.getDataset().liveStartMillis()),
             part.count,
             backfill.level == 0);
     PeakCommand.requireValid(
         expected.equals(table.description),
         "Table %s was created with other flags; use another --table: expected %s, found %s"
             .formatted(name, expected, table.description));
+    if (part.index == 0) {
+      ProfileTables.prepareMarkets(cluster, name);
+    }
     return table;
   }
 
   static BenchmarkTable open(ClusterConnection cluster, String name) {
-    return findDefinition(cluster, name)
+    return ProfileTables.findDefinition(cluster, name)
         .flatMap(
             table ->
                 findDescription(cluster, table)
@@ -112,12 +113,6 @@ public final class BenchmarkTable implements AutoCloseable {
                     ErrorCode.UNDEFINED_TABLE,
                     "Table %s is missing or was not created by loglake bench peak backfill"
                         .formatted(name)));
-  }
-
-  private static Optional<TableDefinition> findDefinition(ClusterConnection cluster, String name) {
-    try (CatalogSnapshot snapshot = cluster.getCatalog().openLatestSnapshot()) {
-      return snapshot.findTable(name).map(TableSnapshot::getDefinition);
-    }
   }
 
   private static Optional<Description> findDescription(
@@ -150,16 +145,7 @@ public final class BenchmarkTable implements AutoCloseable {
   }
 
   SourceTopics.Topic getTopic() {
-    return CheckpointWriter.retryWhileUnavailable(
-        "topic lookup",
-        () ->
-            topics
-                .findTopic(definition.name())
-                .orElseThrow(
-                    () ->
-                        new LogLakeException(
-                            ErrorCode.UNAVAILABLE,
-                            "The topic does not exist yet: " + definition.name())));
+    return ProfileTables.waitForTopic(topics, definition.name());
   }
 
   /** Returns the end offset of each Kafka partition. */
@@ -190,7 +176,7 @@ public final class BenchmarkTable implements AutoCloseable {
             .filter(node -> node.roles().contains(Role.QUERY) && node.state() == NodeInfo.State.UP)
             .map(
                 node ->
-                    "postgresql://%s:%s@%s/loglake%s&connectTimeout=3"
+                    "postgresql://%s:%s@%s/loglake%s&connectTimeout=3&loginTimeout=20"
                         .formatted(
                             Authenticator.ADMIN_USER,
                             encodeUrlPart(settings.get(ServerSettings.ADMIN_PASSWORD)),

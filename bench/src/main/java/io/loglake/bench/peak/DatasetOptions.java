@@ -47,7 +47,7 @@ public final class DatasetOptions {
     scale = defaultScale;
   }
 
-  Dataset createDataset(String table, long liveStartMillis) {
+  public Dataset createDataset(String table, long liveStartMillis) {
     PeakCommand.requireValid(
         scale >= 1e-5 && scale <= 1.1, "Expected 0.00001 <= --scale <= 1.1, got " + scale);
     PeakCommand.requireValid(

@@ -8,7 +8,8 @@ import java.util.Locale;
  * Nearest-rank percentiles in seconds. A failure counts as infinite; all values are NaN without
  * observations.
  */
-public record Latencies(long count, long failedCount, double p50, double p99, double max) {
+public record Latencies(
+    long count, long failedCount, double p50, double p99, double max, double mean) {
   public static Latencies summarize(java.util.stream.DoubleStream seconds) {
     double[] sorted = seconds.sorted().toArray();
     return new Latencies(
@@ -16,7 +17,8 @@ public record Latencies(long count, long failedCount, double p50, double p99, do
         Arrays.stream(sorted).filter(Double::isInfinite).count(),
         getPercentile(sorted, 50),
         getPercentile(sorted, 99),
-        getPercentile(sorted, 100));
+        getPercentile(sorted, 100),
+        Arrays.stream(sorted).average().orElse(Double.NaN));
   }
 
   static Latencies summarizeQueries(List<LoadResult.QueryTiming> timings) {

@@ -1,6 +1,9 @@
 package io.loglake.bench.peak;
 
+import io.loglake.workload.varied.ShapeSet;
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The flags that define the load. Counts and rates are totals over all parts. */
@@ -29,6 +32,27 @@ final class LoadOptions {
   int scanClientCount = 300;
 
   @Option(
+      names = "--varied-clients",
+      paramLabel = "N",
+      description =
+          "Further closed-loop clients, which run the varied class. Default: ${DEFAULT-VALUE}.")
+  int variedClientCount;
+
+  @Option(
+      names = "--varied-after",
+      paramLabel = "T",
+      description =
+          "Start the varied clients this long into the measured time, to compare the other classes with and without them. Default: with the warm-up.")
+  @Nullable Duration variedDelay;
+
+  @Option(
+      names = "--varied-queries",
+      split = ",",
+      paramLabel = "SET",
+      description = "Shapes of the varied clients, of ${COMPLETION-CANDIDATES}. Default: tuning.")
+  List<ShapeSet> variedSets = List.of(ShapeSet.TUNING);
+
+  @Option(
       names = "--lookups",
       paramLabel = "N",
       description = "Open-loop lookups a second. Default: ${DEFAULT-VALUE}.")
@@ -50,16 +74,21 @@ final class LoadOptions {
   @Option(
       names = "--samples",
       paramLabel = "N",
-      description = "Answers to keep for the oracle. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Answers of the reference classes to keep for the oracle; varied clients add a quarter. Default: ${DEFAULT-VALUE}.")
   int sampleCount = 240;
 
   void validate() {
     PeakCommand.requireValid(
         duration.toSeconds() >= 1
             && scanClientCount >= 0
+            && variedClientCount >= 0
             && lookupsPerSecond >= 0
             && ingestFactor >= 0
             && sampleCount >= 0,
         "Expected --duration of at least 1s and no negative count or rate");
+    PeakCommand.requireValid(
+        variedDelay == null || (variedClientCount > 0 && variedDelay.compareTo(duration) < 0),
+        "Expected --varied-after below --duration, and with --varied-clients");
   }
 }

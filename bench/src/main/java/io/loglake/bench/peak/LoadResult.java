@@ -50,7 +50,7 @@ record LoadResult(
 
   /**
    * {@code failure} is empty, or the SQLSTATE, or {@code unfinished}. {@code coordinator} is the
-   * query node's address.
+   * address of the last attempt's query node. {@code shape} is empty except for a varied query.
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   record QueryTiming(
@@ -59,7 +59,9 @@ record LoadResult(
       long latencyMicros,
       long rangeRowCount,
       String coordinator,
-      String failure) {
+      String failure,
+      int retryCount,
+      String shape) {
     double getSeconds() {
       return failure.isEmpty() ? latencyMicros / 1e6 : Double.POSITIVE_INFINITY;
     }

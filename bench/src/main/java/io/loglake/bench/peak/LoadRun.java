@@ -57,14 +57,13 @@ final class LoadRun {
           new ArrayList<>(
               List.of(
                   () -> queries.runClients(schedule),
-                  () -> ingest.runProducers(schedule, new SqlClient(pollUrls, part.index)),
+                  () ->
+                      ingest.runProducers(schedule, new SqlClient(pollUrls, part.index, _ -> true)),
+                  () -> printProgress(queries, schedule, part),
                   () -> scheduleListener.accept(schedule)));
       if (part.index == 0) {
         Collections.addAll(
-            tasks,
-            () -> monitor.recordTable(schedule),
-            () -> monitor.recordCounters(schedule),
-            () -> printProgress(queries, schedule));
+            tasks, () -> monitor.recordTable(schedule), () -> monitor.recordCounters(schedule));
       }
       tasks.stream().map(executor::submit).toList().forEach(Futures::await);
       return new LoadResult(
@@ -85,7 +84,7 @@ final class LoadRun {
     }
   }
 
-  private static void printProgress(QueryLoad queries, Schedule schedule) {
+  private static void printProgress(QueryLoad queries, Schedule schedule, Part part) {
     for (long timeMillis = schedule.startMillis() + TimeSeries.INTERVAL_MILLIS;
         timeMillis <= schedule.endMillis();
         timeMillis += TimeSeries.INTERVAL_MILLIS) {
@@ -101,7 +100,8 @@ final class LoadRun {
                       Collectors.collectingAndThen(
                           Collectors.toList(), Latencies::summarizeQueries)));
       PeakCommand.printProgress(
-          "%ds %s".formatted((timeMillis - schedule.startMillis()) / 1000, byClass));
+          "Part %d at %ds: %s"
+              .formatted(part.index, (timeMillis - schedule.startMillis()) / 1000, byClass));
     }
   }
 }

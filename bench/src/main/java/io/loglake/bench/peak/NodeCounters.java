@@ -15,10 +15,14 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Reads the counters of nodes from their metrics endpoints. */
 public final class NodeCounters implements AutoCloseable {
+  private static final Pattern COUNTER =
+      Pattern.compile("(loglake|process_cpu|jvm_gc_pause)\\w*_(total|sum|count)(\\{.*)?");
+
   private final Settings settings;
   private final HttpClient client;
 
@@ -32,8 +36,12 @@ public final class NodeCounters implements AutoCloseable {
     client = builder.build();
   }
 
-  /** Returns the values by Prometheus series name, or none if the node does not answer. */
   public CompletableFuture<Map<String, Double>> fetchCounters(NodeInfo node) {
+    return fetchSeries(node, COUNTER);
+  }
+
+  /** Returns the matching values by Prometheus series name, or none if the node does not answer. */
+  public CompletableFuture<Map<String, Double>> fetchSeries(NodeInfo node, Pattern seriesName) {
     String credentials =
         Base64.getEncoder()
             .encodeToString(
@@ -58,8 +66,10 @@ public final class NodeCounters implements AutoCloseable {
                     .lines()
                     .filter(
                         line ->
-                            line.matches(
-                                "(loglake|process_cpu|jvm_gc_pause)\\w*_(total|sum|count)[ {].*"))
+                            !line.startsWith("#")
+                                && seriesName
+                                    .matcher(line.substring(0, Math.max(0, line.lastIndexOf(' '))))
+                                    .matches())
                     .collect(
                         Collectors.toMap(
                             line -> line.substring(0, line.lastIndexOf(' ')),

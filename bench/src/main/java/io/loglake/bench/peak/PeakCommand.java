@@ -25,6 +25,7 @@ import picocli.CommandLine.Option;
         "Measure scans, lookups and freshness under the evening peak, and verify sampled answers. The subcommands run its steps on many machines.",
     subcommands = {
       PeakSteps.BackfillStep.class,
+      OldFilesStep.class,
       PeakSteps.LoadStep.class,
       PeakSteps.OracleStep.class,
       PeakSteps.ReportStep.class
@@ -57,14 +58,14 @@ public final class PeakCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     load.validate();
     Part part = new Part();
-    Dataset requested = dataset.createDataset(table.getName(), 0);
+    Dataset requested = dataset.createDataset(table.getName(), System.currentTimeMillis());
     LoadResult result;
     try (BenchmarkCluster.Running running =
             cluster.start(
                 ClusterOptions.DEFAULTS, requested.estimateRowCount(requested.historyMillis()));
         ClusterConnection connection = running.connect();
         BenchmarkTable benchmarkTable =
-            BenchmarkTable.create(connection, table.getName(), dataset, backfill, part)) {
+            BenchmarkTable.create(connection, requested, backfill, part)) {
       requireValid(
           running.getCluster().getNodeIds().containsAll(killedNodeIds),
           "Expected --kill among " + running.getCluster().getNodeIds());

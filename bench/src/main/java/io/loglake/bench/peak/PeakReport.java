@@ -9,7 +9,9 @@ import io.loglake.bench.peak.LoadResult.ErrorCount;
 import io.loglake.bench.peak.LoadResult.FreshnessProbe;
 import io.loglake.bench.peak.LoadResult.QueryTiming;
 import io.loglake.bench.peak.LoadResult.TableState;
+import io.loglake.bench.query.Answers;
 import io.loglake.bench.query.Dataset;
+import io.loglake.bench.query.WorkloadQuery;
 import io.loglake.bench.query.WorkloadQuery.QueryClass;
 import io.loglake.core.Json;
 import java.time.Duration;
@@ -46,6 +48,11 @@ record PeakReport(
     Latencies campaign,
     Latencies longScans,
     Latencies lookup,
+    Latencies variedScans,
+    Latencies variedLookups,
+    Map<String, Latencies> variedByShape,
+    Phases phases,
+    long retriedQueryCount,
     Latencies freshness,
     double scansPerSecond,
     double lookupsPerSecond,
@@ -57,6 +64,7 @@ record PeakReport(
     long endLagRecordCount,
     double filesPerDay,
     int sampleCount,
+    long variedSampleCount,
     int verifiedCount,
     List<String> wrongAnswers,
     Map<String, ErrorCount> errors,
@@ -85,14 +93,15 @@ record PeakReport(
         filter -> Latencies.summarizeQueries(queries.stream().filter(filter).toList());
     Latencies funnel = summarize.apply(timing -> timing.queryClass() == QueryClass.FUNNEL);
     Latencies campaign = summarize.apply(timing -> timing.queryClass() == QueryClass.CAMPAIGN);
-    Map<Boolean, Long> finishedCounts =
+    Map<QueryClass, Long> finishedCounts =
         queries.stream()
             .filter(
                 timing -> timing.failure().isEmpty() && schedule.isMeasured(timing.getEndMillis()))
-            .collect(
-                Collectors.partitioningBy(
-                    timing -> timing.queryClass() == QueryClass.LOOKUP, Collectors.counting()));
-    double scansPerSecond = finishedCounts.getOrDefault(false, 0L) / seconds;
+            .collect(Collectors.groupingBy(QueryTiming::queryClass, Collectors.counting()));
+    double scansPerSecond =
+        (finishedCounts.getOrDefault(QueryClass.FUNNEL, 0L)
+                + finishedCounts.getOrDefault(QueryClass.CAMPAIGN, 0L))
+            / seconds;
     Map<String, Double> coresByRole = new TreeMap<>();
     first
         .counterDeltas()
@@ -134,12 +143,28 @@ record PeakReport(
         campaign,
         summarize.apply(
             timing ->
-                timing.rangeRowCount()
-                    > first.dataset().estimateRowCount(first.dataset().historyMillis() / 2)),
+                timing.queryClass().isReferenceScan()
+                    && timing.rangeRowCount()
+                        > first.dataset().estimateRowCount(first.dataset().historyMillis() / 2)),
         summarize.apply(timing -> timing.queryClass() == QueryClass.LOOKUP),
+        summarize.apply(timing -> timing.queryClass() == QueryClass.VARIED_SCAN),
+        summarize.apply(timing -> timing.queryClass() == QueryClass.VARIED_LOOKUP),
+        queries.stream()
+            .filter(timing -> !timing.shape().isEmpty())
+            .collect(
+                Collectors.groupingBy(
+                    QueryTiming::shape,
+                    TreeMap::new,
+                    Collectors.collectingAndThen(
+                        Collectors.toList(), Latencies::summarizeQueries))),
+        Phases.create(
+            schedule,
+            parts.stream().flatMap(part -> part.queries().stream()).toList(),
+            first.tableStates()),
+        queries.stream().filter(timing -> timing.retryCount() > 0).count(),
         summarizeFreshness(parts, schedule),
         scansPerSecond,
-        finishedCounts.getOrDefault(true, 0L) / seconds,
+        finishedCounts.getOrDefault(QueryClass.LOOKUP, 0L) / seconds,
         queryCores / scansPerSecond,
         coresByRole,
         parts.stream()
@@ -160,13 +185,14 @@ record PeakReport(
                 first.tableStates(), schedule, TableState::timeMillis, TableState::createdFileCount)
             * Duration.ofDays(1).toSeconds(),
         samples.size(),
+        samples.stream().filter(sample -> sample.query() instanceof WorkloadQuery.Varied).count(),
         oracleParts.isEmpty() ? 0 : samples.size() - wrongAnswers.size(),
         wrongAnswers,
         errors,
         failuresByCoordinator,
         summarize.apply(
             timing ->
-                timing.queryClass() != QueryClass.LOOKUP
+                timing.queryClass().isReferenceScan()
                     && !failuresByCoordinator.containsKey(timing.coordinator())),
         first.counterDeltas(),
         TimeSeries.createPoints(parts));
@@ -183,7 +209,7 @@ record PeakReport(
         .flatMap(
             index -> {
               Sample sample = samples.get(index);
-              return Oracle.findDifference(
+              return Answers.findDifference(
                   Oracle.combineAnswers(
                       sample.query(),
                       oracleParts.stream().map(answers -> answers.get(index)).toList()),

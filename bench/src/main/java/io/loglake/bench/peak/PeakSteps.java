@@ -70,7 +70,11 @@ final class PeakSteps {
       part.validate();
       try (ClusterConnection cluster = location.connect();
           BenchmarkTable benchmarkTable =
-              BenchmarkTable.create(cluster, table.getName(), dataset, backfill, part)) {
+              BenchmarkTable.create(
+                  cluster,
+                  dataset.createDataset(table.getName(), System.currentTimeMillis()),
+                  backfill,
+                  part)) {
         new Backfill(benchmarkTable, backfill, part).writeRows();
       }
       return 0;

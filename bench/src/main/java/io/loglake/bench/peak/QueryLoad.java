@@ -3,6 +3,7 @@ package io.loglake.bench.peak;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.bench.oracle.Sample;
+import io.loglake.bench.oracle.VariedOracle;
 import io.loglake.bench.peak.LoadResult.QueryTiming;
 import io.loglake.bench.query.Dataset;
 import io.loglake.bench.query.QueryGenerator;
@@ -26,7 +27,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * One part's query clients. The load continues until the last measured query has finished, so that
@@ -40,6 +43,10 @@ final class QueryLoad implements AutoCloseable {
   private final Part part;
   private final ErrorLog errors;
   private final List<SqlClient> clients = new ArrayList<>();
+  private final List<SqlClient> lookupClients;
+  private final List<SqlClient> variedClients;
+  private final List<String> urls;
+  private final CoordinatorMonitor coordinators = new CoordinatorMonitor();
   private final int scanClientCount;
   private final Queue<QueryTiming> timings = new ConcurrentLinkedQueue<>();
   private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
@@ -50,6 +57,7 @@ final class QueryLoad implements AutoCloseable {
   /** Opens this part's connections, spread over {@code urls}. */
   QueryLoad(Dataset dataset, List<String> urls, LoadOptions options, Part part, ErrorLog errors) {
     this.dataset = dataset;
+    this.urls = urls;
     this.options = options;
     this.part = part;
     this.errors = errors;
@@ -68,8 +76,20 @@ final class QueryLoad implements AutoCloseable {
                               ? options.scanClientCount
                               : options.connectionCount,
                           part.count)
-                  + index));
+                  + index,
+              coordinators::isReachable));
     }
+    lookupClients = List.copyOf(clients.subList(scanClientCount, clients.size()));
+    variedClients =
+        IntStream.range(0, part.getShare(options.variedClientCount))
+            .mapToObj(
+                index ->
+                    new SqlClient(
+                        urls,
+                        part.getShareStart(options.variedClientCount) + index,
+                        coordinators::isReachable))
+            .toList();
+    clients.addAll(variedClients);
     Arrays.stream(QueryClass.values())
         .forEach(queryClass -> sampleCounts.put(queryClass, new AtomicInteger()));
     try (ExecutorService executor = Executors.newFixedThreadPool(16)) {
@@ -97,19 +117,34 @@ final class QueryLoad implements AutoCloseable {
   }
 
   void runClients(Schedule schedule) {
+    coordinators.startProbes(urls, clients);
     Schedule.sleepUntil(schedule.startMillis());
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int index = 0; index < scanClientCount; index++) {
         SqlClient client = clients.get(index);
         int number = part.getShareStart(options.scanClientCount) + index;
         QueryClass queryClass = number % 5 % 2 == 0 ? QueryClass.CAMPAIGN : QueryClass.FUNNEL;
+        QueryGenerator generator =
+            new QueryGenerator(dataset, schedule.startMillis() * 31 + number);
         executor.execute(
             () ->
                 runScans(
-                    client,
-                    queryClass,
-                    new QueryGenerator(dataset, schedule.startMillis() * 31 + number),
-                    schedule));
+                    client, nowMillis -> generator.drawQuery(queryClass, nowMillis), schedule));
+      }
+      for (int index = 0; index < variedClients.size(); index++) {
+        SqlClient client = variedClients.get(index);
+        int number =
+            options.scanClientCount + part.getShareStart(options.variedClientCount) + index;
+        QueryGenerator generator =
+            new QueryGenerator(dataset, schedule.startMillis() * 31 + number);
+        executor.execute(
+            () -> {
+              Schedule.sleepUntil(schedule.variedStartMillis());
+              runScans(
+                  client,
+                  nowMillis -> generator.drawVariedQuery(options.variedSets, nowMillis),
+                  schedule);
+            });
       }
       if (options.lookupsPerSecond > 0) {
         Thread.ofPlatform()
@@ -130,12 +165,12 @@ final class QueryLoad implements AutoCloseable {
   }
 
   private void runScans(
-      SqlClient client, QueryClass queryClass, QueryGenerator generator, Schedule schedule) {
+      SqlClient client, LongFunction<WorkloadQuery> drawQuery, Schedule schedule) {
     while (!isStopped) {
       long nowMillis = System.currentTimeMillis();
       if (!runQuery(
           () -> client,
-          generator.drawQuery(queryClass, schedule.getArrivalMillis(nowMillis)),
+          drawQuery.apply(schedule.getArrivalMillis(nowMillis)),
           System.nanoTime(),
           schedule)) {
         Schedule.sleepUntil(System.currentTimeMillis() + RETRY_DELAY_MILLIS);
@@ -148,8 +183,7 @@ final class QueryLoad implements AutoCloseable {
    * is free.
    */
   private void dispatchLookups(Schedule schedule) {
-    BlockingQueue<SqlClient> idleClients =
-        new LinkedBlockingQueue<>(clients.subList(scanClientCount, clients.size()));
+    BlockingQueue<SqlClient> idleClients = new LinkedBlockingQueue<>(lookupClients);
     QueryGenerator generator =
         new QueryGenerator(dataset, -schedule.startMillis() * 31 - part.index);
     for (long dueNanos = System.nanoTime();
@@ -175,7 +209,10 @@ final class QueryLoad implements AutoCloseable {
     }
   }
 
-  /** Runs and records one query, and returns whether it succeeded. */
+  /**
+   * Runs and records one query, and returns whether it succeeded. If its coordinator is lost, it
+   * runs again on another.
+   */
   private boolean runQuery(
       Supplier<SqlClient> clientSupplier, WorkloadQuery query, long startNanos, Schedule schedule) {
     long startMillis =
@@ -183,24 +220,36 @@ final class QueryLoad implements AutoCloseable {
     boolean isRecorded = startMillis < schedule.endMillis();
     runningCount.addAndGet(isRecorded ? 1 : 0);
     SqlClient client = clientSupplier.get();
-    boolean isSampled = claimSample(query.getQueryClass(), startMillis, schedule);
+    boolean isSampled =
+        (!(query instanceof WorkloadQuery.Varied candidate)
+                || VariedOracle.canVerify(dataset, candidate))
+            && claimSample(query.getQueryClass(), startMillis, schedule);
+    String sql =
+        query.toSql(
+            dataset.table(),
+            isSampled ? ", current_snapshot_id('" + dataset.table() + "') AS snapshot_id" : "");
     List<List<String>> rows = List.of();
     String failure = "";
-    try {
-      if (isSampled) {
-        rows =
-            client.fetchRows(
-                query.toSql(
-                    dataset.table(),
-                    ", current_snapshot_id('" + dataset.table() + "') AS snapshot_id"));
-      } else {
-        client.execute(query.toSql(dataset.table(), ""));
-      }
-    } catch (SQLException exception) {
-      failure = isStopped ? "unfinished" : String.valueOf(exception.getSQLState());
-      if (isRecorded) {
-        errors.recordError(
-            failure, exception.getMessage() + " in: " + query.toSql(dataset.table(), ""));
+    int retryCount = 0;
+    while (failure.isEmpty()) {
+      try {
+        if (isSampled) {
+          rows = client.fetchRows(sql);
+        } else {
+          client.execute(sql);
+        }
+        break;
+      } catch (SQLException exception) {
+        if (!isStopped && SqlClient.isConnectionFailure(exception)) {
+          client.disconnect();
+          Schedule.sleepUntil(
+              System.currentTimeMillis() + (retryCount++ == 0 ? 0 : RETRY_DELAY_MILLIS));
+        } else {
+          failure = isStopped ? "unfinished" : String.valueOf(exception.getSQLState());
+          if (isRecorded) {
+            errors.recordError(failure, exception.getMessage() + " in: " + sql);
+          }
+        }
       }
     }
     if (isRecorded) {
@@ -211,7 +260,9 @@ final class QueryLoad implements AutoCloseable {
               TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos),
               getRangeRowCount(query),
               client.getCoordinator(),
-              failure));
+              failure,
+              retryCount,
+              query instanceof WorkloadQuery.Varied varied ? varied.findShape().name() : ""));
     }
     if (isSampled && (!failure.isEmpty() || !keepSample(client, query, rows))) {
       getSampleCount(query.getQueryClass()).decrementAndGet();
@@ -225,6 +276,7 @@ final class QueryLoad implements AutoCloseable {
       case WorkloadQuery.Lookup _ -> 0;
       case WorkloadQuery.Campaign campaign -> campaign.range().rowCount();
       case WorkloadQuery.Funnel funnel -> funnel.range().rowCount();
+      case WorkloadQuery.Varied varied -> varied.range().rowCount();
     };
   }
 
@@ -234,8 +286,13 @@ final class QueryLoad implements AutoCloseable {
 
   /** Spreads the samples of each class evenly over the measured time. */
   private boolean claimSample(QueryClass queryClass, long startMillis, Schedule schedule) {
-    int classSampleCount =
-        Math.ceilDiv(options.sampleCount, part.count * QueryClass.values().length);
+    int divisor =
+        switch (queryClass) {
+          case LOOKUP, CAMPAIGN, FUNNEL -> 3;
+          case VARIED_SCAN -> 5;
+          case VARIED_LOOKUP -> 20;
+        };
+    int classSampleCount = Math.ceilDiv(options.sampleCount, part.count * divisor);
     double dueCount =
         classSampleCount
             * (startMillis - schedule.measureStartMillis())
@@ -276,6 +333,7 @@ final class QueryLoad implements AutoCloseable {
   @Override
   public void close() {
     isStopped = true;
+    coordinators.close();
     clients.forEach(SqlClient::close);
   }
 }

@@ -1,6 +1,7 @@
 package io.loglake.bench.peak;
 
-import io.loglake.bench.TextTable;
+import io.loglake.bench.MarkdownTable;
+import io.loglake.bench.peak.TargetTable.Target;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import java.io.IOException;
@@ -9,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -26,10 +26,14 @@ final class ReportOptions {
   @Nullable Path noSkewReportFile;
 
   @Option(
-      names = "--uncapped-report",
-      paramLabel = "F",
-      description = "report.json of the same run without a cache cap, for the cache ratio.")
-  @Nullable Path uncappedReportFile;
+      names = "--capped-caches",
+      description = "The run's memory and disk caches were capped at 25%% of the bytes read.")
+  boolean hadCappedCaches;
+
+  @Option(
+      names = "--cold-start",
+      description = "The load started on new query processes with empty caches.")
+  boolean hadColdStart;
 
   /**
    * Prints the report, writes it with its plots to {@code directory}, and fails if an answer was
@@ -37,7 +41,12 @@ final class ReportOptions {
    */
   void publishReport(PeakReport report, @Nullable Path directory) throws IOException {
     String json = PeakCommand.formatJson(report);
-    String text = formatTable(report) + formatDetails(report);
+    String text =
+        formatTable(report)
+            + report.phases().formatTable()
+            + "\n"
+            + formatVariedShapes(report)
+            + formatDetails(report);
     if (directory != null) {
       Files.writeString(Files.createDirectories(directory).resolve("report.json"), json + "\n");
       Files.writeString(directory.resolve("report.md"), text);
@@ -53,98 +62,91 @@ final class ReportOptions {
   }
 
   private String formatTable(PeakReport report) throws IOException {
+    TargetTable table = new TargetTable();
+    addSteadyRows(table, report);
+    addScenarioRows(table, report);
+    return "Scan p99, the worse of funnel and campaign: %s\n\n%s\n"
+        .formatted(Latencies.formatSeconds(report.scanP99Seconds()), table);
+  }
+
+  private static void addSteadyRows(TargetTable table, PeakReport report) {
     boolean hadNodesDown = report.minLiveNodeCount() < report.nodeCount();
-    TextTable table = new TextTable("Measure", "Result", "Floor", "Goal", "Meets");
     for (var scan :
         List.of(Map.entry("Funnel", report.funnel()), Map.entry("Campaign", report.campaign()))) {
       Latencies latencies = scan.getValue();
       table.addRow(
           scan.getKey() + " p50 / p99 / max",
-          latencies,
-          "4 s / 8 s / 30 s",
-          "1 s / 4 s / 8 s",
-          formatVerdict(
-              latencies.p50() <= 4 && latencies.p99() <= 8 && latencies.max() <= 30,
-              latencies.p50() <= 1 && latencies.p99() <= 4 && latencies.max() <= 8));
+          true,
+          Target.ofSeconds(latencies.p50(), 2, 1),
+          Target.ofSeconds(latencies.p99(), 4, 2.5),
+          Target.ofSeconds(latencies.max(), 15, 8));
     }
-    addRow(table, "Lookup p99", report.lookup().p99(), 0.2, 0.05, Latencies::formatSeconds);
-    addRow(
-        table,
-        "Kafka acknowledgement to queryable, worst partition, p99",
-        hadNodesDown ? Double.NaN : report.freshness().p99(),
-        30,
-        15,
-        Latencies::formatSeconds);
-    addRow(
-        table,
-        "The same with nodes down",
-        hadNodesDown ? report.freshness().p99() : Double.NaN,
-        60,
-        30,
-        Latencies::formatSeconds);
-    addRow(
-        table,
-        "Files created a day",
-        report.filesPerDay(),
-        1e6,
-        3e5,
-        count -> String.format(Locale.ROOT, "%,.0f", count));
-    Function<Double, String> formatRatio = ratio -> String.format(Locale.ROOT, "%.2fx", ratio);
-    addRow(
-        table,
-        "Scan p99 with skew over without",
-        computeRatio(report, noSkewReportFile),
-        1.5,
-        1.2,
-        formatRatio);
-    addRow(
-        table,
-        "Scan p99 with caches capped over uncapped",
-        computeRatio(report, uncappedReportFile),
-        2,
-        1.5,
-        formatRatio);
-    addRow(
-        table,
-        "1,000 one-core nodes, same load: scan p99",
-        report.nodeCount() >= 900 ? report.scanP99Seconds() : Double.NaN,
-        16,
-        4,
-        Latencies::formatSeconds);
-    return "Scan p99, the worse of funnel and campaign: "
-        + Latencies.formatSeconds(report.scanP99Seconds())
-        + "\n\n"
-        + table
-        + "\n";
-  }
-
-  private static void addRow(
-      TextTable table,
-      String measure,
-      double value,
-      double floor,
-      double goal,
-      Function<Double, String> format) {
+    table.addRow("Scans a second", true, Target.ofCount(report.scansPerSecond(), 150, 300));
+    table.addRow("Lookup p99", true, Target.ofSeconds(report.lookup().p99(), 0.1, 0.05));
     table.addRow(
-        measure,
-        Double.isNaN(value) ? "not in this run" : format.apply(value),
-        format.apply(floor),
-        format.apply(goal),
-        Double.isNaN(value) ? "" : formatVerdict(value <= floor, value <= goal));
+        "Kafka acknowledgement to queryable, worst partition, p99",
+        !hadNodesDown,
+        Target.ofSeconds(report.freshness().p99(), 20, 10));
+    table.addRow(
+        "The same with nodes down, p99 / max",
+        hadNodesDown,
+        Target.ofSeconds(report.freshness().p99(), 60, 30),
+        Target.ofSeconds(report.freshness().max(), 300, 300));
+    table.addRow(
+        "Files created a day", true, Target.ofCount(report.filesPerDay(), 300_000, 100_000));
   }
 
-  private static String formatVerdict(boolean meetsFloor, boolean meetsGoal) {
-    return meetsGoal ? "goal" : meetsFloor ? "floor" : "neither";
+  private void addScenarioRows(TargetTable table, PeakReport report) throws IOException {
+    Phases phases = report.phases();
+    Phases.Phase normal = phases.normal();
+    Phases.Phase varied = phases.withVaried();
+    double noSkewP99 =
+        noSkewReportFile == null
+            ? Double.NaN
+            : PeakReport.MAPPER
+                .readTree(noSkewReportFile.toFile())
+                .required("scan_p99_seconds")
+                .asDouble();
+    table.addRow(
+        "Scan p99 with skew over without",
+        true,
+        Target.ofRatio(report.scanP99Seconds() / noSkewP99, 1.5, 1.2));
+    table.addRow(
+        "Funnel / campaign / lookup p99 with varied clients over without",
+        true,
+        Target.ofRatio(varied.funnel().p99() / normal.funnel().p99(), 1.5, 1.25),
+        Target.ofRatio(varied.campaign().p99() / normal.campaign().p99(), 1.5, 1.25),
+        Target.ofRatio(varied.lookup().p99() / normal.lookup().p99(), 1.5, 1.25));
+    table.addRow(
+        "Varied scans p50 / p99",
+        true,
+        Target.ofSeconds(report.variedScans().p50(), 8, 4),
+        Target.ofSeconds(report.variedScans().p99(), 60, 20));
+    table.addRow(
+        "Outage over normal: scan p99 / scans of the worst minute",
+        true,
+        Target.ofRatio(phases.outage().computeScanP99() / normal.computeScanP99(), 2.5, 1.7),
+        Target.ofRatio(phases.worstMinuteScansPerSecond() / normal.scansPerSecond(), 0.5, 0.62));
+    table.addRow(
+        "Cold start: first scans / p99 within 1.5x of normal",
+        hadColdStart,
+        Target.ofSeconds(phases.firstScansSeconds(), 30, 15),
+        Target.ofSeconds(phases.settledSeconds(), 90, 45));
+    table.addRow(
+        "Caches capped at 25%: scan p50 / p99",
+        hadCappedCaches,
+        Target.ofSeconds(Math.max(report.funnel().p50(), report.campaign().p50()), 8, 4),
+        Target.ofSeconds(report.scanP99Seconds(), 16, 8));
+    table.addRow(
+        "1,000 one-core nodes, same load: scan p99",
+        report.nodeCount() >= 900,
+        Target.ofSeconds(report.scanP99Seconds(), 8, 2.5));
   }
 
-  private static double computeRatio(PeakReport report, @Nullable Path otherReportFile)
-      throws IOException {
-    return otherReportFile == null
-        ? Double.NaN
-        : report.scanP99Seconds()
-            / PeakReport.MAPPER
-                .readValue(otherReportFile.toFile(), PeakReport.class)
-                .scanP99Seconds();
+  private static String formatVariedShapes(PeakReport report) {
+    MarkdownTable table = new MarkdownTable("Varied shape", "p50 / p99 / max");
+    report.variedByShape().forEach(table::addRow);
+    return report.variedByShape().isEmpty() ? "" : table + "\n";
   }
 
   private static String formatDetails(PeakReport report) {
@@ -160,7 +162,9 @@ final class ReportOptions {
         - Freshness of the worst partition: %s
         - Ingest: %,.0f records/s of %,.0f scheduled; mean lag %,d records in the first quarter, %,d in the last
         - Busy cores: %s
-        - Answers: %d of %d samples equal the oracle, %d differ
+        - Mean latency: funnel %s, campaign %s
+        - Queries repeated after the loss of their coordinator: %d
+        - Answers: %d of %d samples (%d varied) equal the oracle, %d differ
         """,
                 java.math.BigDecimal.valueOf(report.dataset().getScale())
                     .stripTrailingZeros()
@@ -186,8 +190,12 @@ final class ReportOptions {
                         entry ->
                             String.format(Locale.ROOT, "%s %.1f", entry.getKey(), entry.getValue()))
                     .collect(Collectors.joining(", ")),
+                Latencies.formatSeconds(report.funnel().mean()),
+                Latencies.formatSeconds(report.campaign().mean()),
+                report.retriedQueryCount(),
                 report.verifiedCount(),
                 report.sampleCount(),
+                report.variedSampleCount(),
                 report.wrongAnswers().size()));
     report
         .errors()

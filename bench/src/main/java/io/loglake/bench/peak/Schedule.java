@@ -7,11 +7,13 @@ import java.time.Duration;
  * continues from the last produced record, so the table has no gap in time however long the
  * backfill took.
  *
+ * @param variedStartMillis when the varied clients start; {@code endMillis} if there are none
  * @param startArrivalMillis the arrival time of the records that are due at {@code startMillis}
  */
 record Schedule(
     long startMillis,
     long measureStartMillis,
+    long variedStartMillis,
     long endMillis,
     long deadlineMillis,
     long startArrivalMillis,
@@ -19,9 +21,14 @@ record Schedule(
   static Schedule create(long startMillis, long startArrivalMillis, LoadOptions options) {
     long measureStartMillis = startMillis + options.warmup.toMillis();
     long endMillis = measureStartMillis + options.duration.toMillis();
+    long variedStartMillis =
+        options.variedDelay == null
+            ? startMillis
+            : measureStartMillis + options.variedDelay.toMillis();
     return new Schedule(
         startMillis,
         measureStartMillis,
+        options.variedClientCount == 0 ? endMillis : variedStartMillis,
         endMillis,
         endMillis + options.grace.toMillis(),
         startArrivalMillis,

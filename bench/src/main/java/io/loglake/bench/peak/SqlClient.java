@@ -10,6 +10,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class SqlClient implements AutoCloseable {
   private final List<String> urls;
+  private final Predicate<String> isReachable;
   private volatile int urlIndex;
   private volatile @Nullable Connection connection;
   private volatile boolean isClosed;
 
-  SqlClient(List<String> urls, int firstUrlIndex) {
+  SqlClient(List<String> urls, int firstUrlIndex, Predicate<String> isReachable) {
+    this.isReachable = isReachable;
     this.urls = urls;
     urlIndex = firstUrlIndex % urls.size();
   }
@@ -33,24 +37,48 @@ final class SqlClient implements AutoCloseable {
     return url.substring(url.indexOf('@') + 1, url.indexOf("/loglake", url.indexOf('@')));
   }
 
-  /** Connects unless connected, trying each query node once. */
+  boolean usesUrl(String url) {
+    return urls.get(urlIndex).equals(url);
+  }
+
+  /** Returns whether the connection broke or its query node is shutting down. */
+  static boolean isConnectionFailure(SQLException exception) {
+    String state = String.valueOf(exception.getSQLState());
+    return state.startsWith("08") || state.startsWith("57P");
+  }
+
+  /** Connects unless connected, trying each reachable query node once. */
   Connection connect() throws SQLException {
     Connection current = connection;
-    for (int attempt = 1; current == null || (current.isClosed() && !isClosed); attempt++) {
-      try {
-        current = SqlConnections.connect(urls.get(urlIndex));
-        connection = current;
-      } catch (SQLException exception) {
-        urlIndex =
-            attempt == 1
-                ? ThreadLocalRandom.current().nextInt(urls.size())
-                : (urlIndex + 1) % urls.size();
-        if (attempt > urls.size() || isClosed) {
-          throw exception;
-        }
-      }
+    if (current != null && !current.isClosed() && !isClosed) {
+      return current;
     }
-    return current;
+    SQLException failure = new SQLException("No query node is reachable", "08001");
+    for (int attempt = 0; attempt <= urls.size() && !isClosed; attempt++) {
+      try {
+        if (isReachable.test(urls.get(urlIndex))) {
+          current = SqlConnections.connect(urls.get(urlIndex));
+          connection = current;
+          if (isClosed) {
+            disconnect();
+          }
+          return current;
+        }
+      } catch (SQLException exception) {
+        failure = exception;
+      }
+      // The first replacement is uniform over the reachable nodes, which spreads a lost zone's
+      // clients.
+      int[] candidates =
+          IntStream.range(0, urls.size())
+              .filter(index -> isReachable.test(urls.get(index)))
+              .toArray();
+      urlIndex =
+          attempt == 0 && candidates.length > 0
+              ? candidates[ThreadLocalRandom.current().nextInt(candidates.length)]
+              : (urlIndex + 1) % urls.size();
+    }
+    throw failure;
   }
 
   /** Runs a query and returns its rows as {@link Answers} spells them. */

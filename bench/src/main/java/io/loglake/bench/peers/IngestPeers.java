@@ -42,16 +42,16 @@ public final class IngestPeers {
 
   /** Each round inserts with merges stopped, then merges all parts once. */
   public List<Round> runClickHouse(int roundCount) throws IOException, InterruptedException {
-    PeerRunner.installPeers(toolDirectory, List.of(Peer.CLICKHOUSE));
+    PeerRunner.installPeers(toolDirectory, List.of(PeerSystem.CLICKHOUSE));
     List<Round> rounds = new ArrayList<>();
     try (PeerRunner runner =
         new PeerRunner(
-            Peer.CLICKHOUSE,
+            PeerSystem.CLICKHOUSE,
             toolDirectory,
             Objects.requireNonNull(inputDirectory.getParent()),
             coreCount,
             memoryBytes)) {
-      runner.executeStatements(Peer.CLICKHOUSE.getSessionStatements(coreCount, memoryBytes));
+      runner.executeStatements(PeerSystem.CLICKHOUSE.getSessionStatements(coreCount, memoryBytes));
       for (int round = 0; round < roundCount; round++) {
         runner.executeStatements(
             List.of(

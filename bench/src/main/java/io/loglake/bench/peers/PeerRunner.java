@@ -2,7 +2,7 @@ package io.loglake.bench.peers;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.loglake.bench.query.Dataset;
+import io.loglake.bench.peers.QueryRunner.Outcome;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -20,17 +20,15 @@ import java.util.Objects;
 final class PeerRunner implements QueryRunner, AutoCloseable {
   private static final String SCRIPT = "peer.mjs";
 
-  private record Response(
-      double cpuSeconds, double wallSeconds, List<List<String>> rows, String error) {}
-
-  private final Peer peer;
+  private final PeerSystem peer;
   private final Path toolDirectory;
   private final Path databaseDirectory;
   private final int threadCount;
   private final long memoryBytes;
   private Process process;
 
-  PeerRunner(Peer peer, Path toolDirectory, Path workDirectory, int threadCount, long memoryBytes)
+  PeerRunner(
+      PeerSystem peer, Path toolDirectory, Path workDirectory, int threadCount, long memoryBytes)
       throws IOException {
     this.peer = peer;
     this.toolDirectory = toolDirectory;
@@ -41,7 +39,7 @@ final class PeerRunner implements QueryRunner, AutoCloseable {
   }
 
   /** Installs the peers' packages and the script that runs them. */
-  static void installPeers(Path toolDirectory, List<Peer> peers)
+  static void installPeers(Path toolDirectory, List<PeerSystem> peers)
       throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
@@ -52,13 +50,20 @@ final class PeerRunner implements QueryRunner, AutoCloseable {
                 "--prefer-offline",
                 "--prefix",
                 Files.createDirectories(toolDirectory).toString()));
-    peers.forEach(peer -> command.add(peer.getNpmPackage()));
-    if (new ProcessBuilder(command)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start()
-            .waitFor()
-        != 0) {
+    List<String> missingPackages = new ArrayList<>();
+    for (PeerSystem peer : peers) {
+      if (!isInstalled(toolDirectory, peer.getNpmPackage())) {
+        missingPackages.add(peer.getNpmPackage());
+      }
+    }
+    command.addAll(missingPackages);
+    if (!missingPackages.isEmpty()
+        && new ProcessBuilder(command)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start()
+                .waitFor()
+            != 0) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE, "Cannot install the peers: " + String.join(" ", command));
     }
@@ -68,38 +73,36 @@ final class PeerRunner implements QueryRunner, AutoCloseable {
     }
   }
 
-  void loadTable(Path parquetDirectory, Peer.SortOrder order, Dataset dataset) throws IOException {
+  /** {@code npmPackage} has the form {@code name@version}. */
+  private static boolean isInstalled(Path toolDirectory, String npmPackage) throws IOException {
+    int separator = npmPackage.lastIndexOf('@');
+    Path manifest =
+        toolDirectory.resolve("node_modules", npmPackage.substring(0, separator), "package.json");
+    return Files.exists(manifest)
+        && Json.MAPPER
+            .readTree(manifest.toFile())
+            .path("version")
+            .asText()
+            .equals(npmPackage.substring(separator + 1));
+  }
+
+  void loadTable(Path parquetDirectory, PeerSystem.SortOrder order, ComparedTable table)
+      throws IOException {
     executeStatements(peer.getSessionStatements(threadCount, memoryBytes));
-    executeStatements(peer.getLoadStatements(parquetDirectory, order, dataset));
+    executeStatements(peer.getLoadStatements(parquetDirectory, order, table));
     // The end of the process also ends background work that would be charged to queries.
-    restartProcess();
-  }
-
-  @Override
-  public Outcome runQueries(List<Shape.Query> queries) throws IOException {
-    // More threads only add overhead to a lookup.
-    executeStatements(
-        peer.getSessionStatements(
-            queries.getFirst().shape() == Shape.LOOKUP ? 1 : threadCount, memoryBytes));
-    List<Response> responses = new ArrayList<>();
-    for (Shape.Query query : queries) {
-      responses.add(executeStatement(peer.translateQuery(query)));
-    }
-    return new Outcome(
-        responses.stream().mapToDouble(Response::cpuSeconds).sum(),
-        responses.stream().mapToDouble(Response::wallSeconds).sum(),
-        responses.stream().map(Response::rows).toList(),
-        responses.stream()
-            .map(Response::error)
-            .filter(error -> !error.isEmpty())
-            .findFirst()
-            .orElse(""));
-  }
-
-  @Override
-  public void restartProcess() throws IOException {
     stopProcess();
     process = startProcess();
+  }
+
+  /** Applies the session settings for {@code shape}. More threads only add overhead to a lookup. */
+  void configureSession(Shape shape) throws IOException {
+    executeStatements(peer.getSessionStatements(shape.isLookup() ? 1 : threadCount, memoryBytes));
+  }
+
+  @Override
+  public Outcome runQuery(Shape.Query query) throws IOException {
+    return executeStatement(query.peerSql().apply(peer));
   }
 
   private Process startProcess() throws IOException {
@@ -121,7 +124,7 @@ final class PeerRunner implements QueryRunner, AutoCloseable {
   double executeStatements(List<String> statements) throws IOException {
     double cpuSeconds = 0;
     for (String sql : statements) {
-      Response response = executeStatement(sql);
+      Outcome response = executeStatement(sql);
       cpuSeconds += response.cpuSeconds();
       String error = response.error();
       if (!error.isEmpty()) {
@@ -137,7 +140,7 @@ final class PeerRunner implements QueryRunner, AutoCloseable {
     return executeStatement(sql).rows();
   }
 
-  private Response executeStatement(String sql) throws IOException {
+  private Outcome executeStatement(String sql) throws IOException {
     process
         .outputWriter(StandardCharsets.UTF_8)
         .append(Json.MAPPER.writeValueAsString(sql))
@@ -148,7 +151,7 @@ final class PeerRunner implements QueryRunner, AutoCloseable {
       throw new LogLakeException(
           ErrorCode.INTERNAL_ERROR, "%s exited in: %s".formatted(peer.getLabel(), sql));
     }
-    return Json.MAPPER.readValue(line, Response.class);
+    return Json.MAPPER.readValue(line, Outcome.class);
   }
 
   @Override

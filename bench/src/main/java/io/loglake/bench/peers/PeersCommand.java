@@ -1,37 +1,46 @@
 package io.loglake.bench.peers;
 
-import io.loglake.bench.oracle.Oracle;
-import io.loglake.bench.peak.Backfill;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.loglake.bench.ProfileTables;
 import io.loglake.bench.peak.BackfillOptions;
 import io.loglake.bench.peak.BenchmarkCluster;
 import io.loglake.bench.peak.DatasetOptions;
+import io.loglake.bench.peak.NodeCounters;
 import io.loglake.bench.peak.PeakCommand;
 import io.loglake.bench.peers.PeersReport.Cost;
-import io.loglake.bench.peers.PeersReport.SystemResult;
-import io.loglake.bench.query.Dataset;
-import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.bench.peers.PeersReport.PeerCost;
+import io.loglake.bench.peers.PeersReport.ShapeResult;
+import io.loglake.bench.peers.QueryRunner.Outcome;
+import io.loglake.bench.query.Answers;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
-import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
-import io.loglake.core.table.TableSnapshot;
-import io.loglake.core.table.TimeRange;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.LocalCluster;
+import io.loglake.workload.profile.TableProfile;
+import io.loglake.workload.varied.ShapeSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.EnumMap;
-import java.util.Iterator;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,10 +55,21 @@ import picocli.CommandLine.Option;
         "Compare queries per core-second with DuckDB and ClickHouse, and compare the answers. Needs Node.js and npm.")
 public final class PeersCommand implements Callable<Integer> {
   private static final int DEFAULT_CORE_COUNT = 8;
-  private static final int COLD_QUERY_COUNT = 5;
-  private static final long MEASURED_SEED = 1;
-  private static final long COLD_SEED = 2;
-  private static final long WARMUP_SEED = 3;
+  private static final Pattern CACHE_GAUGE =
+      Pattern.compile("loglake_cache_(?!\\w*capacity)(\\w+)_bytes(\\{.*)?");
+
+  /** The values of {@code --queries}. */
+  enum QuerySet {
+    REFERENCE,
+    TUNING,
+    COMBINED,
+    HELD_OUT;
+
+    @Override
+    public String toString() {
+      return this == REFERENCE ? "reference" : ShapeSet.valueOf(name()).toString();
+    }
+  }
 
   @Mixin private BenchmarkCluster cluster = new BenchmarkCluster();
   @Mixin private DatasetOptions datasetOptions = new DatasetOptions(0.005);
@@ -61,33 +81,59 @@ public final class PeersCommand implements Callable<Integer> {
       arity = "0..1",
       paramLabel = "PEER",
       description = "Of ${COMPLETION-CANDIDATES}; without a value, none. Default: all.")
-  private List<Peer> peers = List.of(Peer.values());
+  private List<PeerSystem> peers = List.of(PeerSystem.values());
 
   @Option(
       names = "--sort-orders",
       split = ",",
       paramLabel = "ORDER",
       description =
-          "Sort orders to try on each peer, of ${COMPLETION-CANDIDATES}. Default: its best known one.")
-  private List<Peer.SortOrder> sortOrders = List.of();
+          "Sort orders to try on each peer, of ${COMPLETION-CANDIDATES}. Default: its best known ones.")
+  private List<PeerSystem.SortOrder> sortOrders = List.of();
+
+  @Option(
+      names = "--profile",
+      paramLabel = "P",
+      description = "The table, of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+  private TableProfile profile = TableProfile.REFERENCE;
+
+  @Option(
+      names = "--queries",
+      split = ",",
+      paramLabel = "SET",
+      description =
+          "Of ${COMPLETION-CANDIDATES}. The last three are the varied class; the first runs only on the reference profile. Default: reference,tuning.")
+  private List<QuerySet> querySets = List.of(QuerySet.REFERENCE, QuerySet.TUNING);
 
   @Option(
       names = "--shapes",
       split = ",",
-      paramLabel = "SHAPE",
-      description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
-  private List<Shape> shapes = List.of(Shape.values());
+      paramLabel = "REGEX",
+      description =
+          "Run only the shapes of those sets with these names, such as funnel_cohort,'lookup_.*'.")
+  private List<Pattern> shapePatterns = List.of(Pattern.compile(".*"));
+
+  @Option(
+      names = "--print-sql",
+      description = "Print each shape's first query in each dialect, and run nothing.")
+  private boolean printsSql;
+
+  @Option(
+      names = "--peer-results",
+      paramLabel = "F",
+      description =
+          "Keep the peers' costs and answers in this file, and run a peer only for the shapes that it lacks.")
+  private @Nullable Path peerResultsFile;
 
   @Option(
       names = "--warmup",
       paramLabel = "T",
-      description =
-          "Time for the JIT compiler before each reference class; other shapes get a quarter. Default: 40s.")
-  private Duration warmup = Duration.ofSeconds(40);
+      description = "Time for LogLake's JIT compiler, divided among the classes. Default: 4m.")
+  private Duration warmup = Duration.ofMinutes(4);
 
   @Option(
       names = "--no-cold",
-      description = "Skip the cold runs, which restart each system for each shape.")
+      description = "Skip the runs on cold columns, which copy the table for each shape.")
   private boolean skipsCold;
 
   @Option(
@@ -99,166 +145,287 @@ public final class PeersCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the report as JSON.")
   private boolean isJson;
 
-  private final Map<Shape, List<List<List<String>>>> logLakeAnswers = new EnumMap<>(Shape.class);
-  private final List<String> differences = new ArrayList<>();
+  private final Map<String, Double> compilerSecondsByShape = new HashMap<>();
+  private final List<String> failures = new ArrayList<>();
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
-    if (!peers.isEmpty()) {
-      PeerRunner.installPeers(toolDirectory, peers);
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    ComparedTable table = ComparedTable.create(profile, datasetOptions);
+    List<Shape> shapes = selectShapes(table);
+    if (printsSql) {
+      shapes.forEach(this::printSql);
+      return 0;
     }
-    int coreCount =
-        cluster.getCoreCount(
-            Math.min(DEFAULT_CORE_COUNT, Runtime.getRuntime().availableProcessors()));
-    List<SystemResult> systems = new ArrayList<>();
-    long rowCount;
+    PeerResults peerResults = PeerResults.readFile(peerResultsFile, table);
+    PeersReport report;
     try (BenchmarkCluster.Running running =
-        cluster.start(
-            ClusterOptions.DEFAULTS
-                .withSingleNodes()
-                .withSetting("node.cores", Integer.toString(coreCount))
-                .withSetting("compaction.enabled", "false"),
-            0)) {
-      LocalCluster localCluster = running.getCluster();
-      Path parquetDirectory = Files.createTempDirectory(localCluster.getDirectory(), "parquet");
-      Dataset dataset;
-      try (ClusterConnection connection = running.connect()) {
-        dataset = Backfill.prepareTable(connection, "events", datasetOptions, backfill);
-        rowCount = linkDataFiles(connection, localCluster, parquetDirectory);
-      }
-      systems.add(
-          new SystemResult(
-              "loglake",
-              "",
-              measureSystem("loglake", new LogLakeRunner(localCluster), dataset, warmup)));
-      for (Peer peer : peers) {
-        for (Peer.SortOrder order :
-            sortOrders.isEmpty() ? List.of(peer.getBestSortOrder()) : sortOrders) {
-          try (PeerRunner runner =
-              new PeerRunner(
-                  peer,
-                  toolDirectory,
-                  localCluster.getDirectory(),
-                  coreCount,
-                  cluster.getMemoryBytes())) {
-            PeakCommand.printProgress(
-                "Loading %s sorted by %s".formatted(peer.getLabel(), order.getLabel()));
-            runner.loadTable(parquetDirectory, order, dataset);
-            systems.add(
-                new SystemResult(
-                    peer.getLabel(),
-                    order.getLabel(),
-                    measureSystem(peer.getLabel(), runner, dataset, Duration.ZERO)));
+            cluster.start(
+                ClusterOptions.DEFAULTS
+                    .withSingleNodes()
+                    .withSetting("node.cores", Integer.toString(getCoreCount()))
+                    .withSetting("compaction.enabled", "false"),
+                0);
+        ClusterConnection connection = running.connect()) {
+      table.prepareTables(connection, backfill);
+      List<DataFile> files = ProfileTables.listFiles(connection, ComparedTable.NAME);
+      for (PeerSystem peer : peers) {
+        for (PeerSystem.SortOrder order : listSortOrders(peer)) {
+          List<Shape> missing =
+              shapes.stream()
+                  .filter(shape -> peerResults.findOutcomes(peer, order, shape).isEmpty())
+                  .toList();
+          if (!missing.isEmpty()) {
+            measurePeer(peer, order, missing, table, running.getCluster(), files, peerResults);
           }
         }
       }
-      com.google.common.io.MoreFiles.deleteRecursively(
-          parquetDirectory, com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE);
+      try (LogLakeRunner runner = new LogLakeRunner(running.getCluster().getStatus())) {
+        List<List<Outcome>> outcomes = measureLogLake(runner, shapes);
+        long rowCount = files.stream().mapToLong(DataFile::rowCount).sum();
+        Map<String, Double> cacheBytesPerRow = fetchCacheBytesPerRow(connection, rowCount);
+        List<ShapeResult> results = new ArrayList<>();
+        for (Shape shape : shapes) {
+          List<Outcome> warm = outcomes.get(results.size());
+          results.add(
+              new ShapeResult(
+                  shape.name(),
+                  shape.group(),
+                  shape.shapeClass(),
+                  Cost.summarize(warm),
+                  compilerSecondsByShape.getOrDefault(shape.name(), 0.0),
+                  skipsCold ? Double.NaN : measureColdQuery(runner, connection, shape, warm),
+                  comparePeers(shape, warm, peerResults)));
+        }
+        report =
+            new PeersReport(
+                profile.toString(),
+                rowCount,
+                getCoreCount(),
+                (double) files.stream().mapToLong(DataFile::sizeBytes).sum() / rowCount,
+                cacheBytesPerRow,
+                results,
+                failures);
+      }
     }
-    PeersReport report = new PeersReport(rowCount, coreCount, systems, differences);
     System.out.println(isJson ? PeakCommand.formatJson(report) : report.formatTables());
-    if (!differences.isEmpty()) {
+    if (!failures.isEmpty()) {
       throw new LogLakeException(
           ErrorCode.DATA_CORRUPTED,
-          "%d answers differ; the first: %s".formatted(differences.size(), differences.getFirst()));
+          "%d queries failed or have different answers; the first: %s"
+              .formatted(failures.size(), failures.getFirst()));
     }
     return 0;
   }
 
-  /**
-   * Hard-links the table's Parquet files, from which the peers load, and returns their row count.
-   */
-  private static long linkDataFiles(
-      ClusterConnection connection, LocalCluster localCluster, Path directory) throws IOException {
+  private int getCoreCount() {
+    return cluster.getCoreCount(
+        Math.min(DEFAULT_CORE_COUNT, Runtime.getRuntime().availableProcessors()));
+  }
+
+  private List<PeerSystem.SortOrder> listSortOrders(PeerSystem peer) {
+    return sortOrders.isEmpty() ? peer.getBestSortOrders() : sortOrders;
+  }
+
+  private List<Shape> selectShapes(ComparedTable table) {
+    List<Shape> shapes = new ArrayList<>();
+    for (QuerySet set : new LinkedHashSet<>(querySets)) {
+      if (set != QuerySet.REFERENCE) {
+        ShapeSet varied = ShapeSet.valueOf(set.name());
+        varied
+            .listShapes(profile)
+            .forEach(shape -> shapes.add(Shape.createVaried(shape, varied, table)));
+      } else if (profile == TableProfile.REFERENCE) {
+        Arrays.stream(ReferenceShape.values())
+            .forEach(shape -> shapes.add(shape.createShape(table.dataset())));
+      }
+    }
+    List<String> names = shapes.stream().map(Shape::name).toList();
+    for (Pattern pattern : shapePatterns) {
+      PeakCommand.requireValid(
+          names.stream().anyMatch(pattern.asMatchPredicate()),
+          "--shapes %s matches no shape of --queries %s on --profile %s: %s"
+              .formatted(pattern, querySets, profile, names));
+    }
+    return shapes.stream()
+        .filter(
+            shape ->
+                shapePatterns.stream().anyMatch(pattern -> pattern.matcher(shape.name()).matches()))
+        .toList();
+  }
+
+  private void printSql(Shape shape) {
+    Shape.Query query = shape.listMeasuredQueries().getFirst();
+    System.out.printf("-- %s%n%s;%n", shape.name(), query.sql());
+    peers.forEach(
+        peer ->
+            System.out.printf(
+                "-- %s, %s%n%s;%n", shape.name(), peer.getLabel(), query.peerSql().apply(peer)));
+  }
+
+  private void measurePeer(
+      PeerSystem peer,
+      PeerSystem.SortOrder order,
+      List<Shape> shapes,
+      ComparedTable table,
+      LocalCluster localCluster,
+      List<DataFile> files,
+      PeerResults results)
+      throws IOException, InterruptedException {
+    PeerRunner.installPeers(toolDirectory, peers);
+    Path parquetDirectory = linkDataFiles(localCluster, files);
+    try (PeerRunner runner =
+        new PeerRunner(
+            peer,
+            toolDirectory,
+            localCluster.getDirectory(),
+            getCoreCount(),
+            cluster.getMemoryBytes())) {
+      PeakCommand.printProgress(
+          "Loading %s sorted by %s".formatted(peer.getLabel(), order.getLabel()));
+      runner.loadTable(parquetDirectory, order, table);
+      for (Shape shape : shapes) {
+        runner.configureSession(shape);
+        runner.warmUp(shape, Duration.ZERO);
+        results.putOutcomes(peer, order, shape, measureShape(peer.getLabel(), runner, shape));
+        if (peerResultsFile != null) {
+          results.writeFile(peerResultsFile);
+        }
+      }
+    } finally {
+      MoreFiles.deleteRecursively(parquetDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  /** Returns a new directory of hard links to {@code files}, from which a peer loads. */
+  private static Path linkDataFiles(LocalCluster localCluster, List<DataFile> files)
+      throws IOException {
+    Path directory = Files.createTempDirectory(localCluster.getDirectory(), "parquet");
     List<Path> objectDirectories =
         localCluster.getStatus().getNodes(Role.BLOB).stream()
             .map(node -> Path.of(node.dataDirectory(), "blob", "objects"))
             .toList();
-    try (CatalogSnapshot snapshot = connection.getCatalog().openLatestSnapshot()) {
-      TableSnapshot table = snapshot.findTable("events").orElseThrow();
-      for (DataFile file : table.findFiles(BucketRange.ALL, TimeRange.ALL)) {
-        Path replica =
-            objectDirectories.stream()
-                .map(objects -> objects.resolve(file.path()))
-                .filter(Files::exists)
-                .findFirst()
-                .orElseThrow();
-        Files.createLink(directory.resolve(replica.getFileName()), replica);
-      }
-      return table.getRowCount();
+    for (DataFile file : files) {
+      Path replica =
+          objectDirectories.stream()
+              .map(objects -> objects.resolve(file.path()))
+              .filter(Files::exists)
+              .findFirst()
+              .orElseThrow();
+      Files.createLink(directory.resolve(replica.getFileName()), replica);
+    }
+    return directory;
+  }
+
+  /** Returns the outcomes of each shape. Shapes share code, so all run before any is measured. */
+  private List<List<Outcome>> measureLogLake(LogLakeRunner runner, List<Shape> shapes)
+      throws IOException, InterruptedException {
+    Map<String, Long> countsByGroup =
+        shapes.stream().collect(Collectors.groupingBy(Shape::group, Collectors.counting()));
+    Function<Shape, Duration> getWarmup =
+        shape ->
+            warmup.dividedBy(
+                2L * countsByGroup.size() * countsByGroup.getOrDefault(shape.group(), 1L));
+    PeakCommand.printProgress("Warming up LogLake");
+    for (Shape shape : shapes) {
+      runner.warmUp(shape, getWarmup.apply(shape));
+    }
+    List<List<Outcome>> outcomes = new ArrayList<>();
+    for (Shape shape : shapes) {
+      runner.warmUp(shape, getWarmup.apply(shape));
+      runner.waitUntilIdle();
+      runner.takeCompilerSeconds();
+      outcomes.add(measureShape("loglake", runner, shape));
+      compilerSecondsByShape.put(shape.name(), runner.takeCompilerSeconds() / shape.queryCount());
+      recordError(shape, outcomes.getLast());
+    }
+    return outcomes;
+  }
+
+  private static List<Outcome> measureShape(String system, QueryRunner runner, Shape shape)
+      throws IOException {
+    List<Outcome> outcomes = runner.measureShape(shape);
+    Cost cost = Cost.summarize(outcomes);
+    PeakCommand.printProgress(
+        "%s, %s: %s core-ms %s"
+            .formatted(
+                system, shape.name(), PeersReport.formatMillis(cost.cpuSeconds()), cost.error()));
+    return outcomes;
+  }
+
+  /** Returns the CPU seconds of the shape's first query on a new copy of the table. */
+  private double measureColdQuery(
+      LogLakeRunner runner, ClusterConnection connection, Shape shape, List<Outcome> warm)
+      throws InterruptedException {
+    try (TableCopy copy = new TableCopy(connection, profile)) {
+      runner.waitUntilIdle();
+      List<Outcome> cold =
+          List.of(runner.runQuery(copy.redirectQuery(shape.listMeasuredQueries().getFirst())));
+      double cpuSeconds = runner.waitUntilIdle() + Cost.summarize(cold).cpuSeconds();
+      recordError(shape, cold);
+      compareAnswers("the warm run", shape, warm, cold);
+      PeakCommand.printProgress(
+          "loglake, %s, cold: %s core-ms"
+              .formatted(shape.name(), PeersReport.formatMillis(cpuSeconds)));
+      return cpuSeconds;
     }
   }
 
-  private Map<Shape, Cost> measureSystem(
-      String name, QueryRunner runner, Dataset dataset, Duration warmupTime) throws IOException {
-    Map<Shape, QueryRunner.Outcome> coldOutcomes = new EnumMap<>(Shape.class);
-    for (Shape shape : skipsCold ? List.<Shape>of() : shapes) {
-      runner.restartProcess();
-      coldOutcomes.put(
-          shape,
-          runner.runQueries(
-              shape
-                  .drawQueries(dataset, COLD_SEED)
-                  .limit(shape.isReferenceClass() ? COLD_QUERY_COUNT : 1)
-                  .toList()));
+  private static Map<String, Double> fetchCacheBytesPerRow(
+      ClusterConnection connection, long rowCount) {
+    Map<String, Double> bytesPerRow = new TreeMap<>();
+    try (NodeCounters counters = new NodeCounters(connection.getSettings())) {
+      for (NodeInfo node : connection.getCatalog().getNodes()) {
+        Futures.await(counters.fetchSeries(node, CACHE_GAUGE))
+            .forEach(
+                (series, bytes) ->
+                    bytesPerRow.merge(
+                        CACHE_GAUGE.matcher(series).replaceAll("$1"),
+                        bytes / rowCount,
+                        Double::sum));
+      }
     }
-    Map<Shape, Iterator<Shape.Query>> warmupQueries =
-        com.google.common.collect.Maps.toMap(
-            shapes, shape -> shape.drawQueries(dataset, WARMUP_SEED).iterator());
-    // Shapes share code, so a shape is measured only after all have run.
-    for (Shape shape : warmupTime.isZero() ? List.<Shape>of() : shapes) {
-      warmUp(runner, shape, Objects.requireNonNull(warmupQueries.get(shape)), warmupTime);
-    }
-    Map<Shape, Cost> costs = new EnumMap<>(Shape.class);
-    for (Shape shape : shapes) {
-      warmUp(runner, shape, Objects.requireNonNull(warmupQueries.get(shape)), warmupTime);
-      List<Shape.Query> queries =
-          shape.drawQueries(dataset, MEASURED_SEED).limit(shape.getQueryCount()).toList();
-      QueryRunner.Outcome warm = runner.runQueries(queries);
-      QueryRunner.Outcome cold =
-          coldOutcomes.getOrDefault(shape, new QueryRunner.Outcome(0, 0, List.of(), "skipped"));
-      Cost cost =
-          new Cost(
-              warm.computeMean(warm.cpuSeconds()),
-              warm.computeMean(warm.wallSeconds()),
-              cold.computeMean(cold.cpuSeconds()),
-              cold.computeMean(cold.wallSeconds()),
-              warm.error());
-      PeakCommand.printProgress("%s, %s: %s".formatted(name, shape.getLabel(), cost));
-      costs.put(shape, cost);
-      if (warm.error().isEmpty()) {
-        compareAnswers(name, queries, warm.answers());
+    return bytesPerRow;
+  }
+
+  /** Compares LogLake's answers with each peer's, and returns the peers' costs. */
+  private List<PeerCost> comparePeers(Shape shape, List<Outcome> outcomes, PeerResults results) {
+    List<PeerCost> costs = new ArrayList<>();
+    for (PeerSystem peer : peers) {
+      for (PeerSystem.SortOrder order : listSortOrders(peer)) {
+        List<Outcome> expected = results.findOutcomes(peer, order, shape).orElseThrow();
+        compareAnswers(peer.getLabel(), shape, expected, outcomes);
+        costs.add(new PeerCost(peer.getLabel(), order.getLabel(), Cost.summarize(expected)));
       }
     }
     return costs;
   }
 
-  private static void warmUp(
-      QueryRunner runner, Shape shape, Iterator<Shape.Query> queries, Duration duration)
-      throws IOException {
-    Iterator<List<Shape.Query>> batches =
-        com.google.common.collect.Iterators.partition(
-            queries, Math.ceilDiv(shape.getQueryCount(), 4));
-    long endNanos = System.nanoTime() + duration.toNanos() / (shape.isReferenceClass() ? 2 : 8);
-    boolean hasFailed;
-    do {
-      hasFailed = !runner.runQueries(batches.next()).error().isEmpty();
-    } while (!hasFailed && System.nanoTime() - endNanos < 0);
+  private void recordError(Shape shape, List<Outcome> outcomes) {
+    if (!outcomes.getLast().error().isEmpty()) {
+      failures.add(
+          "%s: %s, in: %s"
+              .formatted(
+                  shape.name(),
+                  outcomes.getLast().error(),
+                  shape.listMeasuredQueries().get(outcomes.size() - 1).sql()));
+    }
   }
 
-  /** The first system to answer a shape sets the expected answers. */
   private void compareAnswers(
-      String name, List<Shape.Query> queries, List<List<List<String>>> answers) {
-    Shape shape = queries.getFirst().shape();
-    if (shape == Shape.LARGE_RESULT) {
-      answers.forEach(rows -> rows.sort(Comparator.comparing(List::getFirst)));
-    }
-    List<List<List<String>>> expected = logLakeAnswers.computeIfAbsent(shape, _ -> answers);
-    for (int index = 0; index < queries.size(); index++) {
+      String source, Shape shape, List<Outcome> expected, List<Outcome> actual) {
+    List<Shape.Query> queries = shape.listMeasuredQueries();
+    for (int index = 0; index < Math.min(expected.size(), actual.size()); index++) {
       String sql = queries.get(index).sql();
-      Oracle.findDifference(expected.get(index), answers.get(index))
-          .ifPresent(
-              difference -> differences.add("%s, %s, in: %s".formatted(name, difference, sql)));
+      if (expected.get(index).error().isEmpty() && actual.get(index).error().isEmpty()) {
+        Answers.findDifference(
+                queries.get(index).normalizeOrder(expected.get(index).rows()),
+                queries.get(index).normalizeOrder(actual.get(index).rows()))
+            .ifPresent(
+                difference ->
+                    failures.add(
+                        "%s differs from %s at %s, in: %s"
+                            .formatted(shape.name(), source, difference, sql)));
+      }
     }
   }
 }

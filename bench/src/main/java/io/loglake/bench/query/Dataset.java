@@ -23,6 +23,10 @@ public record Dataset(
   public static final double FULL_SCALE_RECORDS_PER_SECOND = 2_000_000;
   private static final int SESSION_INDEX_BITS = 25;
 
+  public Dataset withLiveStart(long millis) {
+    return new Dataset(table, generator, historyMillis, millis, partitionCount, isKeyed);
+  }
+
   public long getStartMillis() {
     return liveStartMillis - historyMillis;
   }

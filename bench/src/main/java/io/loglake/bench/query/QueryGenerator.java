@@ -10,6 +10,9 @@ import io.loglake.bench.query.WorkloadQuery.Range;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventSchema;
 import io.loglake.workload.Session;
+import io.loglake.workload.profile.TableProfile;
+import io.loglake.workload.varied.ShapeSet;
+import io.loglake.workload.varied.VariedShape;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -62,7 +65,23 @@ public final class QueryGenerator {
               random.nextBoolean());
       case CAMPAIGN -> drawCampaign(nowMillis);
       case FUNNEL -> drawFunnel(nowMillis);
+      case VARIED_SCAN, VARIED_LOOKUP ->
+          throw new IllegalArgumentException(
+              "Expected a reference class: queryClass=" + queryClass);
     };
+  }
+
+  /** Draws a query of any shape of {@code sets}, with the ranges of the reference scans. */
+  public WorkloadQuery drawVariedQuery(List<ShapeSet> sets, long nowMillis) {
+    ShapeSet set = drawElement(sets);
+    List<VariedShape> shapes = set.listShapes(TableProfile.REFERENCE);
+    int shapeIndex = random.nextInt(shapes.size());
+    Range range =
+        shapes.get(shapeIndex).getShapeClass() == VariedShape.ShapeClass.LOOKUP
+            ? new Range(dataset.getStartMillis(), Range.OPEN, 0)
+            : drawRange(nowMillis);
+    return new WorkloadQuery.Varied(
+        dataset.generator(), set, shapeIndex, random.nextLong(), range, nowMillis);
   }
 
   private Campaign drawCampaign(long nowMillis) {

@@ -1,6 +1,14 @@
 package io.loglake.bench.query;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.loglake.workload.EventGenerator;
+import io.loglake.workload.profile.RowGenerator;
+import io.loglake.workload.profile.TableProfile;
+import io.loglake.workload.sql.Select;
+import io.loglake.workload.sql.SqlRenderer;
+import io.loglake.workload.varied.QueryScope;
+import io.loglake.workload.varied.ShapeSet;
+import io.loglake.workload.varied.VariedShape;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -19,7 +27,13 @@ public sealed interface WorkloadQuery {
   enum QueryClass {
     LOOKUP,
     CAMPAIGN,
-    FUNNEL
+    FUNNEL,
+    VARIED_SCAN,
+    VARIED_LOOKUP;
+
+    public boolean isReferenceScan() {
+      return this == CAMPAIGN || this == FUNNEL;
+    }
   }
 
   /** The aggregates of a campaign report, in column order. */
@@ -69,6 +83,48 @@ public sealed interface WorkloadQuery {
             case 1 -> " = " + literals;
             default -> " IN (" + literals + ")";
           };
+    }
+  }
+
+  /**
+   * A query of the varied class on the rows of {@code generator}.
+   *
+   * @param range the whole table for a lookup
+   */
+  record Varied(
+      EventGenerator generator,
+      ShapeSet set,
+      int shapeIndex,
+      long seed,
+      Range range,
+      long nowMillis)
+      implements WorkloadQuery {
+    @Override
+    public QueryClass getQueryClass() {
+      return findShape().getShapeClass() == VariedShape.ShapeClass.LOOKUP
+          ? QueryClass.VARIED_LOOKUP
+          : QueryClass.VARIED_SCAN;
+    }
+
+    @Override
+    public String toSql(String table, String extraColumns) {
+      return new SqlRenderer(table).renderStatement(buildSelect(), extraColumns);
+    }
+
+    public VariedShape findShape() {
+      return set.listShapes(TableProfile.REFERENCE).get(shapeIndex);
+    }
+
+    public Select buildSelect() {
+      return findShape()
+          .drawQuery(
+              TableProfile.REFERENCE.getRoles(),
+              RowGenerator.create(generator),
+              new QueryScope(
+                  seed,
+                  range.startMillis(),
+                  Math.min(range.endMillis(), nowMillis),
+                  range.endMillis() == Range.OPEN));
     }
   }
 

@@ -2,6 +2,7 @@ package io.loglake.bench.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.bench.query.Answers;
 import io.loglake.bench.query.Attribute;
 import io.loglake.bench.query.Dataset;
 import io.loglake.bench.query.WorkloadQuery.Campaign;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OracleTest {
   private static final long LIVE_START_MILLIS = 1_800_000_000_000L;
@@ -64,15 +67,31 @@ class OracleTest {
         .isEqualTo(backfilledCount.get() + 1 + 777 + 3001);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1234.56, 1234.5600000000002, true",
+    "12.50, 12.5, true",
+    "1.2345e+10, 12345000000.000002, true",
+    "1234.56, 1234.5601, false",
+    "99000000000.01, 99000000000.02, false",
+    "9007199254740993, 9007199254740992, false",
+    "NULL, 0, false"
+  })
+  void toleratesOnlyFloatingPointRounding(String expected, String actual, boolean isEqual) {
+    assertThat(
+            Answers.findDifference(List.of(List.of(expected)), List.of(List.of(actual))).isEmpty())
+        .isEqualTo(isEqual);
+  }
+
   @Test
   void reportsChangedMissingAndExtraRows() {
     List<List<String>> expected = List.of(List.of("a", "1"), List.of("b", "2"));
-    assertThat(Oracle.findDifference(expected, expected)).isEmpty();
-    assertThat(Oracle.findDifference(expected, List.of(List.of("a", "1"), List.of("b", "3"))))
+    assertThat(Answers.findDifference(expected, expected)).isEmpty();
+    assertThat(Answers.findDifference(expected, List.of(List.of("a", "1"), List.of("b", "3"))))
         .hasValue("row 1: expected [b, 2], got [b, 3]");
-    assertThat(Oracle.findDifference(expected, expected.subList(0, 1)))
+    assertThat(Answers.findDifference(expected, expected.subList(0, 1)))
         .hasValue("row 1: expected [b, 2], got no row");
-    assertThat(Oracle.findDifference(List.of(), expected))
+    assertThat(Answers.findDifference(List.of(), expected))
         .hasValue("row 0: expected no row, got [a, 1]");
   }
 }

@@ -19,14 +19,18 @@ class LatenciesTest {
                         index * 1_000_000L,
                         0,
                         "node",
-                        index <= failedCount ? "53000" : ""))
+                        index <= failedCount ? "53000" : "",
+                        0,
+                        ""))
             .toList());
   }
 
   @Test
   void countsFailedQueriesAsInfinite() {
-    assertThat(summarize(0)).isEqualTo(new Latencies(100, 0, 50, 99, 100));
-    assertThat(summarize(1)).isEqualTo(new Latencies(100, 1, 51, 100, Double.POSITIVE_INFINITY));
+    assertThat(summarize(0)).isEqualTo(new Latencies(100, 0, 50, 99, 100, 50.5));
+    assertThat(summarize(1))
+        .isEqualTo(
+            new Latencies(100, 1, 51, 100, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY));
     assertThat(summarize(2).p99()).isInfinite();
   }
 }

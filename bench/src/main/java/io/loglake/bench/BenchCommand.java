@@ -1,4 +1,4 @@
-package io.loglake.cli;
+package io.loglake.bench;
 
 import io.loglake.bench.catalog.NodesCommand;
 import io.loglake.bench.fanout.FanOutCommand;
@@ -7,6 +7,7 @@ import io.loglake.bench.fresh.FreshFilesCommand;
 import io.loglake.bench.ingest.IngestCommand;
 import io.loglake.bench.peak.PeakCommand;
 import io.loglake.bench.peers.PeersCommand;
+import io.loglake.cli.CommandPlugin;
 import picocli.CommandLine.Command;
 
 /** {@code loglake bench}, the parent of the benchmarks. */
@@ -23,4 +24,4 @@ import picocli.CommandLine.Command;
       PeakCommand.class,
       PeersCommand.class,
     })
-final class BenchCommand {}
+public final class BenchCommand implements CommandPlugin {}

@@ -7,10 +7,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A Markdown table with aligned columns. */
-public final class TextTable {
+public final class MarkdownTable {
   private final List<List<String>> rows = new ArrayList<>();
 
-  public TextTable(String... headings) {
+  public MarkdownTable(String... headings) {
     rows.add(List.of(headings));
   }
 

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /** A reusable buffer of ASCII text, large enough for one event. */
-final class TextBuffer {
+final class AsciiBuffer {
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(19).toArray();
 
@@ -14,14 +14,14 @@ final class TextBuffer {
 
   @SuppressWarnings(
       "deprecation") // The text is ASCII, and this overload copies without allocating.
-  TextBuffer append(String text) {
+  AsciiBuffer append(String text) {
     text.getBytes(0, text.length(), bytes, length);
     length += text.length();
     return this;
   }
 
   /** Appends a non-negative number in decimal. */
-  TextBuffer append(long number) {
+  AsciiBuffer append(long number) {
     // 1233 / 4096 approximates log10(2), so the estimate is the digit count or one less.
     int estimate = (Long.SIZE - Long.numberOfLeadingZeros(number | 1)) * 1233 >>> 12;
     int start = length;

@@ -9,7 +9,7 @@ import io.loglake.workload.Session;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the rows of one snapshot that lie in a time range and satisfy a condition. */
-final class RowFilter {
+final class SnapshotFilter {
   private final SnapshotCuts.Cut snapshot;
   private final long startMillis;
   private final long endMillis;
@@ -19,7 +19,7 @@ final class RowFilter {
   private final long firstSessionIndex;
   private final long endSessionIndex;
 
-  RowFilter(
+  SnapshotFilter(
       Dataset dataset, SnapshotCuts.Cut snapshot, Range range, @Nullable Condition condition) {
     this.snapshot = snapshot;
     startMillis = range.startMillis();

@@ -1,0 +1,2 @@
+/** Measures coordinators, combiners and task routing on simulated query nodes. */
+package io.loglake.bench.fanout;

@@ -1,0 +1,2 @@
+/** {@code bench ingest}: measures the throughput, freshness and file layout of ingest. */
+package io.loglake.bench.ingest;

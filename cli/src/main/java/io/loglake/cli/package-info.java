@@ -1,0 +1,2 @@
+/** The commands of {@code loglake}, except for the benchmarks. */
+package io.loglake.cli;
