@@ -177,7 +177,7 @@ abstract class AbstractCatalog implements Catalog {
     return submitCommand(new Command.ReserveId(true)).snapshotId();
   }
 
-  private List<TableUpdate> createFileUpdates(DefinitionBatch batch) {
+  private List<TableUpdate> createFileUpdates(TransactionBuilder batch) {
     return batch.getFileChanges().stream().map(this::createUpdate).toList();
   }
 
@@ -369,8 +369,8 @@ abstract class AbstractCatalog implements Catalog {
     Incarnation incarnation = state.getIncarnation();
     // The sequence is read before the definitions, so it never covers a change that they lack.
     long sequence = state.getSequence();
-    DefinitionBatch firstBatch = buildBatch(builder);
-    DefinitionBatch batch = firstBatch;
+    TransactionBuilder firstBatch = buildBatch(builder);
+    TransactionBuilder batch = firstBatch;
     while (true) {
       List<TableUpdate> fileUpdates = createFileUpdates(batch);
       CommandResult result =
@@ -396,8 +396,8 @@ abstract class AbstractCatalog implements Catalog {
     }
   }
 
-  private DefinitionBatch buildBatch(Consumer<DefinitionBatch> builder) {
-    var batch = new DefinitionBatch(state, 0);
+  private TransactionBuilder buildBatch(Consumer<DefinitionBatch> builder) {
+    var batch = new TransactionBuilder(state, 0);
     builder.accept(batch);
     return batch;
   }

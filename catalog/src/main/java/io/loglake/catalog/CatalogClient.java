@@ -5,16 +5,13 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.CatalogProtocol.CatchUpReply;
 import io.loglake.catalog.CatalogProtocol.Heartbeat;
-import io.loglake.catalog.CatalogProtocol.Position;
 import io.loglake.catalog.CatalogProtocol.SubmitReply;
 import io.loglake.catalog.CatalogProtocol.Update;
 import io.loglake.core.ErrorCode;
-import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
-import io.loglake.core.cluster.Role;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
@@ -25,15 +22,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -49,7 +42,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class CatalogClient extends AbstractCatalog implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogClient.class);
-  private static final int HEARTBEATS_PER_NODE_TIMEOUT = 6;
   private static final int CLAIM_INTERVALS_PER_RESTORE = 3;
   private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration POLL_TIMEOUT =
@@ -59,14 +51,13 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private static final Duration DELIVERY_TIMEOUT = Duration.ofMillis(10);
 
   private static final Duration BULK_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
   private static final Duration MAX_POLL_RETRY_DELAY = Duration.ofSeconds(3);
   private static final long MIN_MANIFEST_CACHE_BYTES = 64 << 20;
   private static final long MIN_HISTORY_BYTES = 16 << 20;
 
   private final List<String> addresses;
   private final @Nullable NodeInfo self;
-  private final MemberRouter rpcClient;
+  private final MemberRouter router;
   private final QuorumReader quorumReader;
   private final Duration requestTimeout;
   private final Duration heartbeatInterval;
@@ -78,14 +69,11 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private final SummaryFetcher summaryFetcher = new SummaryFetcher(this::requestSummaries);
   private final RelaySelector relaySelector;
   private final Relay relay;
-  private final Semaphore readSignal = new Semaphore(0);
-  private final AtomicReference<@Nullable CompletableFuture<Void>> nextRead =
-      new AtomicReference<>();
-  private volatile @Nullable String leaderAddress;
+  private final ReadQueue reads;
+  private final LeaderCaller leaderCaller;
+  private final HeartbeatSender heartbeatSender;
   private volatile QuorumReader.LeaderClock leaderClock = new QuorumReader.LeaderClock(-1, 0, 0);
   private volatile @Nullable String lastReadFailure;
-  private volatile long liveUntilNanos = System.nanoTime();
-  private volatile boolean isClosed;
   private int pollIndex;
 
   private CatalogClient(
@@ -104,13 +92,29 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     this.self = self;
     this.relaySelector = new RelaySelector(nodeId);
     this.relay = new Relay(state);
-    this.rpcClient = new MemberRouter(addresses, rpcClient);
+    this.router = new MemberRouter(addresses, rpcClient);
     this.objectStore = objectStore;
-    this.quorumReader = new QuorumReader(addresses, this.rpcClient);
+    this.quorumReader = new QuorumReader(addresses, router);
     this.requestTimeout = context.settings().get(CatalogSettings.REQUEST_TIMEOUT);
     this.claimInterval = context.settings().get(CatalogSettings.CLAIM_INTERVAL);
     this.heartbeatInterval =
-        context.settings().get(CatalogSettings.NODE_TIMEOUT).dividedBy(HEARTBEATS_PER_NODE_TIMEOUT);
+        context
+            .settings()
+            .get(CatalogSettings.NODE_TIMEOUT)
+            .dividedBy(HeartbeatSender.HEARTBEATS_PER_NODE_TIMEOUT);
+    this.reads = new ReadQueue(addresses);
+    this.leaderCaller = new LeaderCaller(nodeId, reads, requestTimeout);
+    this.heartbeatSender =
+        new HeartbeatSender(
+            nodeId,
+            self,
+            heartbeatInterval,
+            state,
+            openSnapshots,
+            router,
+            relaySelector,
+            leaderCaller,
+            this::applyHeartbeatReply);
     this.maxHistoryBytes = Math.max(MIN_HISTORY_BYTES, context.heapBytes() / 16);
     this.pollIndex = ThreadLocalRandom.current().nextInt(addresses.size());
     this.fetchedSnapshots =
@@ -154,7 +158,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     client.tasks.startTask("catalog-read", Duration.ZERO, client::serveNextRead);
     client.tasks.startTask("catalog-poll", Duration.ZERO, MAX_POLL_RETRY_DELAY, client::pollDeltas);
     client.tasks.startFixedRateTask(
-        "catalog-heartbeat", client.heartbeatInterval, client::sendHeartbeat);
+        "catalog-heartbeat", client.heartbeatInterval, client.heartbeatSender::sendHeartbeat);
     return client;
   }
 
@@ -164,7 +168,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     tasks.startTask(
         "catalog-relay-heartbeat",
         heartbeatInterval,
-        () -> relay.forwardHeartbeats(this::sendHeartbeatBatch));
+        () -> relay.forwardHeartbeats(heartbeatSender::sendHeartbeatBatch));
     tasks.startTask("catalog-relay-flush", Relay.FLUSH_INTERVAL, relay::flushPolls);
   }
 
@@ -177,16 +181,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
    * within the node timeout. A node that is cut off never learns that it is DOWN. Never blocks.
    */
   public boolean isReady() {
-    return isListedAsLive() && (self == null || System.nanoTime() - liveUntilNanos < 0);
-  }
-
-  private boolean isListedAsLive() {
-    NodeInfo registered = self == null ? null : state.findNode(self.nodeId());
-    return state.getHeader().isInitialized()
-        && (self == null
-            || (registered != null
-                && registered.state() != NodeInfo.State.DOWN
-                && Nodes.withState(registered, self.state()).equals(self)));
+    return heartbeatSender.isLive();
   }
 
   /** Returns whether the replica shows a suspension that only a restore ends. Never blocks. */
@@ -200,17 +195,18 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   }
 
   public boolean isClosed() {
-    return isClosed;
+    return leaderCaller.isClosed();
   }
 
   /** Waits until {@link #isReady}; throws {@code UNAVAILABLE} after {@code timeout}. */
   public void awaitReady(Duration timeout) {
-    retryUntilTimeout(
+    leaderCaller.retryUntilTimeout(
         timeout,
         () -> {
           // While the image loads, additional heartbeats would only add to the leader's load.
-          if (!isReady() && (leaderAddress == null || state.getHeader().isInitialized())) {
-            sendHeartbeat();
+          if (!isReady()
+              && (leaderCaller.findLeaderAddress() == null || state.getHeader().isInitialized())) {
+            heartbeatSender.sendHeartbeat();
           }
           if (!isReady()) {
             throw new LogLakeException(
@@ -219,11 +215,11 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
                     ? "The catalog replica does not list this node as live: nodeId=%s, position=%s"
                         .formatted(nodeId, state.getPosition())
                     : "The catalog image is not loaded: leaderAddress=%s, lastReadFailure=%s"
-                        .formatted(leaderAddress, lastReadFailure));
+                        .formatted(leaderCaller.findLeaderAddress(), lastReadFailure));
           }
           if (self == null) {
             // Members share an image for some seconds, and a tool has no registration to wait for.
-            awaitRead(requestTimeout);
+            reads.awaitRead(requestTimeout);
           }
           return true;
         });
@@ -287,13 +283,13 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
    */
   @Override
   public void close() {
-    isClosed = true;
+    leaderCaller.close();
     tasks.close();
     relay.close();
-    String leader = leaderAddress;
+    String leader = leaderCaller.findLeaderAddress();
     if (leader != null) {
       try {
-        call(
+        router.callAndWait(
             leader,
             CatalogProtocol.HEARTBEAT,
             new Heartbeat(
@@ -311,10 +307,10 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
 
   @Override
   CommandResult submitRequest(CatalogStateMachine.Request request) {
-    SubmitReply reply = retryOnLeader(leader -> submitTo(leader, request));
+    SubmitReply reply = leaderCaller.retryOnLeader(leader -> submitTo(leader, request));
     if (reply.result().errorCode() == ErrorCode.UNAVAILABLE) {
       synchronizeActiveReplica();
-      reply = retryOnLeader(leader -> submitTo(leader, request));
+      reply = leaderCaller.retryOnLeader(leader -> submitTo(leader, request));
     }
     if (!applyUpdate(reply.update())) {
       synchronizeReplica();
@@ -323,7 +319,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   }
 
   private SubmitReply submitTo(String address, CatalogStateMachine.Request request) {
-    return call(
+    return router.callAndWait(
         address,
         CatalogProtocol.SUBMIT,
         new CatalogProtocol.Submission(
@@ -334,9 +330,10 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
 
   @Override
   void awaitDefinitionBackup(Incarnation incarnation) {
-    retryOnLeader(
+    leaderCaller.retryOnLeader(
         leader ->
-            call(leader, CatalogProtocol.AWAIT_BACKUP, incarnation, SUBMIT_TIMEOUT, Boolean.class));
+            router.callAndWait(
+                leader, CatalogProtocol.AWAIT_BACKUP, incarnation, SUBMIT_TIMEOUT, Boolean.class));
   }
 
   /**
@@ -360,10 +357,10 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   /** Synchronizes the replica until the catalog is either in service or needs a restore. */
   private void awaitOwnershipCheck() {
     long deadlineNanos = System.nanoTime() + requestTimeout.toNanos();
-    retryUntilTimeout(
+    leaderCaller.retryUntilTimeout(
         requestTimeout,
         () -> {
-          awaitRead(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+          reads.awaitRead(Duration.ofNanos(deadlineNanos - System.nanoTime()));
           if (!state.getHeader().needsRestore()) {
             state.getHeader().checkNotSuspended();
           }
@@ -374,8 +371,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   @Override
   void synchronizeReplica() {
     long deadlineNanos = System.nanoTime() + requestTimeout.toNanos();
-    retryUntilTimeout(
-        requestTimeout, () -> awaitRead(Duration.ofNanos(deadlineNanos - System.nanoTime())));
+    leaderCaller.retryUntilTimeout(
+        requestTimeout, () -> reads.awaitRead(Duration.ofNanos(deadlineNanos - System.nanoTime())));
   }
 
   /** Otherwise each worker that a scan reaches before the delta would call all members. */
@@ -400,48 +397,14 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     return fetchedSnapshots.get(snapshotId);
   }
 
-  /** Returns the read that starts next. One that is already in flight could miss a commit. */
-  private CompletableFuture<Void> requestRead() {
-    var created = new CompletableFuture<Void>();
-    CompletableFuture<Void> waiting = nextRead.compareAndExchange(null, created);
-    if (waiting != null) {
-      return waiting;
-    }
-    readSignal.release();
-    return created;
-  }
-
-  private boolean awaitRead(Duration timeout) {
-    try {
-      requestRead().get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-      return true;
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-      throw LogLakeException.from(exception);
-    } catch (TimeoutException exception) {
-      throw new LogLakeException(
-          ErrorCode.UNAVAILABLE,
-          "The catalog did not answer in time: addresses=" + addresses,
-          exception);
-    } catch (ExecutionException exception) {
-      throw LogLakeException.from(exception);
-    }
-  }
-
   /** Only this thread loads images, and only from a confirmed leader. */
   private void serveNextRead() {
-    try {
-      readSignal.acquire();
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-      throw LogLakeException.from(exception);
-    }
-    CompletableFuture<Void> read = Objects.requireNonNull(nextRead.getAndSet(null));
+    CompletableFuture<Void> read = reads.takeNextRead();
     try {
       Position start = state.getPosition();
       QuorumReader.LeaderUpdate leader = quorumReader.readLeader(start);
       leaderClock = leader.clock();
-      leaderAddress = leader.leaderAddress();
+      leaderCaller.setLeaderAddress(leader.leaderAddress());
       Position latest = leader.update().latest();
       if (start.includes(latest) && !start.equals(latest)) {
         throw reportLostChanges(leader.leaderAddress(), latest.catalogId());
@@ -478,7 +441,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
 
   private void catchUp(String address, Position start) {
     CatchUpReply reply =
-        call(address, CatalogProtocol.CATCH_UP, start, BULK_TIMEOUT, CatchUpReply.class);
+        router.callAndWait(
+            address, CatalogProtocol.CATCH_UP, start, BULK_TIMEOUT, CatchUpReply.class);
     CatalogState.Image image = reply.image();
     if (image != null
         && !image.header().needsRestore()
@@ -526,35 +490,26 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     }
   }
 
+  private void applyHeartbeatReply(Update update) {
+    if (!applyUpdate(update)) {
+      var _ = reads.requestRead();
+    }
+  }
+
   private void pollDeltas() {
     if (!state.getHeader().isInitialized()) {
-      awaitRead(BULK_TIMEOUT);
+      reads.awaitRead(BULK_TIMEOUT);
     }
-    String relayAddress = findRelayAddress();
+    String relayAddress = heartbeatSender.findRelayAddress();
     if (relayAddress == null) {
       pollMember();
       return;
     }
     Update update =
-        tryCall(relayAddress, CatalogProtocol.RELAY_POLL, state.getPosition(), POLL_TIMEOUT);
+        router.tryCallRelay(
+            relayAddress, CatalogProtocol.RELAY_POLL, state.getPosition(), POLL_TIMEOUT);
     if (update == null || !applyUpdate(update)) {
       relaySelector.suspendRelay();
-    }
-  }
-
-  private @Nullable String findRelayAddress() {
-    return self != null && self.roles().contains(Role.CATALOG)
-        ? null
-        : relaySelector.findRelayAddress(state.getNodes());
-  }
-
-  private @Nullable Update tryCall(
-      String address, RpcMethod method, Object request, Duration timeout) {
-    try {
-      return call(address, method, request, timeout, Update.class);
-    } catch (LogLakeException exception) {
-      LOGGER.debug("The call failed: address={}, method={}", address, method.name(), exception);
-      return null;
     }
   }
 
@@ -563,17 +518,18 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     pollIndex = (index + 1) % addresses.size();
     // Followers learn of a commit only with the next entry. The clients of a suspended relay
     // poll all members in turn, which limits the leader's load.
-    String leader = leaderAddress;
+    String leader = leaderCaller.findLeaderAddress();
     String address = leader == null || relaySelector.isSuspended() ? addresses.get(index) : leader;
     Update update =
-        call(address, CatalogProtocol.POLL, state.getPosition(), POLL_TIMEOUT, Update.class);
+        router.callAndWait(
+            address, CatalogProtocol.POLL, state.getPosition(), POLL_TIMEOUT, Update.class);
     if (!update.latest().catalogId().equals(update.start().catalogId())) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,
           "The catalog member has not loaded this catalog: address=" + address);
     }
     if (!applyUpdate(update)) {
-      awaitRead(BULK_TIMEOUT);
+      reads.awaitRead(BULK_TIMEOUT);
     }
     // A member that had nothing to send may be cut off from the leader, so the next poll goes
     // elsewhere.
@@ -582,113 +538,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     }
   }
 
-  private void sendHeartbeat() {
-    long startNanos = System.nanoTime();
-    String relayAddress = isListedAsLive() ? findRelayAddress() : null;
-    Update update =
-        relayAddress == null
-            ? null
-            : tryCall(
-                relayAddress,
-                CatalogProtocol.RELAY_HEARTBEAT,
-                createHeartbeat(),
-                heartbeatInterval.multipliedBy(2));
-    if (update == null) {
-      reportToLeader(CatalogProtocol.HEARTBEAT, this::createHeartbeat);
-    } else if (!applyUpdate(update)) {
-      var _ = requestRead();
-    }
-    liveUntilNanos = startNanos + heartbeatInterval.toNanos() * HEARTBEATS_PER_NODE_TIMEOUT;
-    relaySelector.recordHeartbeat(relayAddress != null && update == null);
-  }
-
-  private Heartbeat createHeartbeat() {
-    return new Heartbeat(state.getPosition(), nodeId, self, openSnapshots.getUsage());
-  }
-
-  private void sendHeartbeatBatch(List<Heartbeat> heartbeats) {
-    reportToLeader(
-        CatalogProtocol.HEARTBEAT_BATCH,
-        () -> new CatalogProtocol.HeartbeatBatch(state.getPosition(), heartbeats));
-  }
-
-  private void reportToLeader(RpcMethod method, Supplier<Object> request) {
-    Duration timeout = heartbeatInterval.multipliedBy(2);
-    if (!applyUpdate(
-        callLeader(
-            timeout, leader -> call(leader, method, request.get(), timeout, Update.class)))) {
-      var _ = requestRead();
-    }
-  }
-
   private <T> T fetchFromLeader(RpcMethod method, Object request, Class<T> replyType) {
-    return retryOnLeader(leader -> call(leader, method, request, BULK_TIMEOUT, replyType));
-  }
-
-  private <T> T retryOnLeader(Function<String, T> operation) {
-    return retryUntilTimeout(requestTimeout, () -> callLeader(requestTimeout, operation));
-  }
-
-  private <T> T callLeader(Duration discoveryTimeout, Function<String, T> operation) {
-    String leader = leaderAddress;
-    while (leader == null) {
-      awaitRead(discoveryTimeout);
-      leader = leaderAddress;
-    }
-    try {
-      return operation.apply(leader);
-    } catch (LogLakeException exception) {
-      if (isRetryable(exception) && leader.equals(leaderAddress)) {
-        leaderAddress = null;
-        var _ = requestRead();
-      }
-      throw exception;
-    }
-  }
-
-  private <T> T retryUntilTimeout(Duration timeout, Supplier<T> operation) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    LogLakeException failure = null;
-    for (int attemptCount = 1; ; attemptCount++) {
-      Duration delay = RetryDelays.computeDelay(attemptCount, MAX_RETRY_DELAY);
-      if (isClosed) {
-        throw new LogLakeException(
-            ErrorCode.UNAVAILABLE, "The catalog client is closed: nodeId=" + nodeId);
-      }
-      try {
-        return operation.get();
-      } catch (LogLakeException exception) {
-        if (!isRetryable(exception)) {
-          throw exception;
-        }
-        // The last attempt may have almost no time, and must not hide why the others failed.
-        if (failure == null || !(exception.getCause() instanceof TimeoutException)) {
-          failure = exception;
-        }
-        if (System.nanoTime() + delay.toNanos() - deadlineNanos >= 0) {
-          throw new LogLakeException(
-              ErrorCode.UNAVAILABLE, String.valueOf(failure.getMessage()), failure);
-        }
-      }
-      try {
-        Thread.sleep(delay);
-      } catch (InterruptedException exception) {
-        Thread.currentThread().interrupt();
-        throw LogLakeException.from(exception);
-      }
-    }
-  }
-
-  /** A member that is starting or stopping can fail with an internal error. */
-  private static boolean isRetryable(LogLakeException exception) {
-    return exception.getErrorCode() == ErrorCode.UNAVAILABLE
-        || exception.getErrorCode() == ErrorCode.INTERNAL_ERROR;
-  }
-
-  private <T> T call(
-      String address, RpcMethod method, Object request, Duration timeout, Class<T> replyType) {
-    return CatalogCodec.decode(
-        Futures.await(rpcClient.call(address, method, CatalogCodec.encode(request), timeout)),
-        replyType);
+    return leaderCaller.retryOnLeader(
+        leader -> router.callAndWait(leader, method, request, BULK_TIMEOUT, replyType));
   }
 }

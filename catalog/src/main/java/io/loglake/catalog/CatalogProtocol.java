@@ -41,7 +41,7 @@ final class CatalogProtocol {
   /** Anything to an array of {@link Catalog.SnapshotSummary}, on the leader. */
   static final RpcMethod LIST_SNAPSHOTS = new RpcMethod("catalog.list_snapshots", true);
 
-  /** Anything to an array of {@link CatalogClient#listReplacedPaths paths}, on the leader. */
+  /** Anything to an array of the paths that only older snapshots use, on the leader. */
   static final RpcMethod LIST_REPLACED_PATHS = new RpcMethod("catalog.list_replaced_paths", true);
 
   /** Whether a fast disk is required, to whether the member could replace a degraded leader. */
@@ -50,13 +50,6 @@ final class CatalogProtocol {
   static final Duration MAX_POLL_DURATION = Duration.ofSeconds(5);
 
   private CatalogProtocol() {}
-
-  /** The last delta that a replica has applied. */
-  record Position(String catalogId, long sequence) {
-    boolean includes(Position other) {
-      return catalogId.equals(other.catalogId) && sequence >= other.sequence;
-    }
-  }
 
   /** A member's position, and some or all of the encoded deltas that follow {@code start}. */
   record Update(Position latest, Position start, List<byte[]> deltas) {}

@@ -40,16 +40,6 @@ final class CatalogRestorer {
     this.random = random;
   }
 
-  /** Throws {@code DUPLICATE_OBJECT} if a restore would replace tables that are in service. */
-  static void checkRestorable(CatalogState state) {
-    int tableCount = state.getLatestSnapshot().tables().size();
-    if (tableCount > 0 && !state.getHeader().needsRestore()) {
-      throw new LogLakeException(
-          ErrorCode.DUPLICATE_OBJECT,
-          "Restore needs a catalog without tables: tableCount=" + tableCount);
-    }
-  }
-
   /**
    * Returns the path of the restored backup, or nothing if the catalog's own state was newer.
    *
@@ -57,7 +47,7 @@ final class CatalogRestorer {
    */
   Optional<String> restoreBackup(RestoreOptions options, Runnable renewalWaiter) {
     String requestedPath = options.backupPath();
-    checkRestorable(state);
+    state.checkRestorable();
     Optional<String> path = selectBackup(requestedPath);
     String storageId =
         path.map(CatalogBackups::parseStorageId).orElse(state.getHeader().storageId());
@@ -126,7 +116,7 @@ final class CatalogRestorer {
 
   /** Concurrent restores get either the same number, which suspends both, or disjoint id ranges. */
   private Claim createClaim(long maxUsedId) {
-    long gap = CatalogStateMachine.RESTORE_ID_GAP;
+    long gap = Incarnation.RESTORE_ID_GAP;
     return new Claim((maxUsedId / gap + 2) * gap, ObjectPaths.createRandomId(random));
   }
 

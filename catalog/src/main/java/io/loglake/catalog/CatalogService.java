@@ -1,7 +1,6 @@
 package io.loglake.catalog;
 
 import io.loglake.catalog.CatalogProtocol.Heartbeat;
-import io.loglake.catalog.CatalogProtocol.Position;
 import io.loglake.catalog.CatalogProtocol.ReadReply;
 import io.loglake.catalog.CatalogProtocol.Submission;
 import io.loglake.catalog.CatalogProtocol.SubmitReply;

@@ -4,7 +4,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.loglake.catalog.Catalog.Property;
 import io.loglake.catalog.Catalog.SnapshotSummary;
-import io.loglake.catalog.CatalogProtocol.Position;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
@@ -315,6 +314,10 @@ final class CatalogState {
     return view.snapshot();
   }
 
+  long getNextSnapshotId() {
+    return getLatestSnapshot().snapshotId() + 1;
+  }
+
   List<NodeInfo> getNodes() {
     return nodes;
   }
@@ -333,7 +336,7 @@ final class CatalogState {
 
   synchronized Incarnation getIncarnation() {
     return new Incarnation(
-        header.storageId(), view.snapshot().snapshotId() / CatalogStateMachine.RESTORE_ID_GAP);
+        header.storageId(), view.snapshot().snapshotId() / Incarnation.RESTORE_ID_GAP);
   }
 
   /** Throws {@code UNAVAILABLE} if the catalog was emptied or restored since {@code expected}. */
@@ -344,6 +347,16 @@ final class CatalogState {
           ErrorCode.UNAVAILABLE,
           "The catalog was replaced or restored during the request: expected=%s, actual=%s"
               .formatted(expected, actual));
+    }
+  }
+
+  /** Throws {@code DUPLICATE_OBJECT} if a restore would replace tables that are in service. */
+  void checkRestorable() {
+    int tableCount = getLatestSnapshot().tables().size();
+    if (tableCount > 0 && !getHeader().needsRestore()) {
+      throw new LogLakeException(
+          ErrorCode.DUPLICATE_OBJECT,
+          "Restore needs a catalog without tables: tableCount=" + tableCount);
     }
   }
 

@@ -1,11 +1,8 @@
 package io.loglake.catalog;
 
-import com.google.common.collect.Maps;
-import com.google.common.primitives.Bytes;
 import io.loglake.catalog.CatalogState.Header;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange.Operation;
 import java.time.Duration;
@@ -14,13 +11,9 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,17 +26,12 @@ final class CatalogStateMachine {
 
   private static final long MAX_DELTA_LOG_BYTES = 16 << 20;
 
-  /** A restore skips at least this many ids, so that none from the lost history is used again. */
-  static final long RESTORE_ID_GAP = 1_000_000_000;
-
   private final CatalogState state;
   private final TransactionApplier transactions;
+  private final MembershipApplier membership;
+  private final OwnershipApplier ownership;
   private final DeltaLog deltaLog = new DeltaLog(MAX_DELTA_LOG_BYTES);
-  private final Map<String, Lease> leases = new TreeMap<>();
-  private final Set<String> drainingNodeIds = new TreeSet<>();
   private final Map<String, RecentResult> recentResults = new LinkedHashMap<>();
-  private final ClaimHistory claims = new ClaimHistory();
-  private final List<Command.StageRestorePart> restoreParts = new ArrayList<>();
   private volatile long catalogTimeMillis;
   private long wallTimeMillis;
   private long tableIdOffset;
@@ -90,6 +78,9 @@ final class CatalogStateMachine {
     this.state = new CatalogState(manifestStore);
     this.transactions =
         new TransactionApplier(state, this::emitDelta, updates -> commitSnapshot(updates, null));
+    this.membership = new MembershipApplier(state, this::emitDelta);
+    this.ownership =
+        new OwnershipApplier(state, transactions, deltaLog, this::emitDelta, recentResults::clear);
   }
 
   /** Returns the image of a catalog to which nothing has been applied. */
@@ -120,7 +111,7 @@ final class CatalogStateMachine {
   }
 
   synchronized Optional<Claim> findClaim(String token) {
-    return claims.listClaims().stream().filter(claim -> claim.token().equals(token)).findFirst();
+    return ownership.listClaims().stream().filter(claim -> claim.token().equals(token)).findFirst();
   }
 
   /** Returns one result per request. Consecutive checkpoints share a snapshot. */
@@ -148,11 +139,11 @@ final class CatalogStateMachine {
     return new Image(
         state.createImage(true),
         catalogTimeMillis,
-        new TreeMap<>(leases),
-        List.copyOf(drainingNodeIds),
+        membership.copyLeases(),
+        membership.listDrainingNodeIds(),
         List.copyOf(recentResults.values()),
-        claims.listClaims(),
-        List.copyOf(restoreParts),
+        ownership.listClaims(),
+        ownership.listRestoreParts(),
         tableIdOffset,
         transactions.getDefinitionSequence(),
         transactions.getFileChangeSequence());
@@ -165,15 +156,10 @@ final class CatalogStateMachine {
     tableIdOffset = image.tableIdOffset();
     logId = image.state().header().isInitialized() ? tableIdOffset : null;
     transactions.loadSequences(image.definitionSequence(), image.fileChangeSequence());
-    leases.clear();
-    leases.putAll(image.leases());
-    drainingNodeIds.clear();
-    drainingNodeIds.addAll(image.drainingNodeIds());
     recentResults.clear();
     image.recentResults().forEach(result -> recentResults.put(result.key(), result));
-    claims.replaceClaims(Objects.requireNonNullElse(image.claims(), List.of()));
-    restoreParts.clear();
-    restoreParts.addAll(Objects.requireNonNullElse(image.restoreParts(), List.of()));
+    membership.loadImage(image);
+    ownership.loadImage(image);
   }
 
   /**
@@ -255,17 +241,17 @@ final class CatalogStateMachine {
                   table -> CommitValidator.findConflict(state.getHeader(), table, settlement))
               .orElseGet(() -> commitSnapshot(List.of(), settlement));
       case Command.ResetPositions reset -> resetPositions(reset);
-      case Command.AcquireLease acquire -> acquireLease(acquire);
+      case Command.AcquireLease acquire -> membership.acquireLease(acquire, catalogTimeMillis);
       case Command.SetProperty set -> transactions.setProperty(set);
-      case Command.UpdateNodes update -> updateNodes(update.nodes());
-      case Command.SetNodeDraining set -> setNodeDraining(set);
-      case Command.RemoveNode remove -> removeNode(remove.nodeId());
+      case Command.UpdateNodes update -> membership.updateNodes(update.nodes());
+      case Command.SetNodeDraining set -> membership.setNodeDraining(set);
+      case Command.RemoveNode remove -> membership.removeNode(remove.nodeId());
       case Command.AdvanceHeader advance -> advanceHeader(advance);
-      case Command.RecordBackup backup -> recordBackup(backup);
-      case Command.Suspend suspend -> suspendCatalog(suspend);
-      case Command.CheckOwnership check -> checkOwnership(check);
-      case Command.StageRestorePart part -> stageRestorePart(part);
-      case Command.Restore restore -> restoreBackup(restore);
+      case Command.RecordBackup backup -> ownership.recordBackup(backup);
+      case Command.Suspend suspend -> ownership.suspendCatalog(suspend);
+      case Command.CheckOwnership check -> ownership.checkOwnership(check);
+      case Command.StageRestorePart part -> ownership.stageRestorePart(part);
+      case Command.Restore restore -> ownership.restoreBackup(restore);
     };
   }
 
@@ -329,7 +315,7 @@ final class CatalogStateMachine {
                   .ranges()
                   .forEach(range -> pending.positions().put(range.partition(), range.end()));
               pendingAppends.put(checkpoint.tableId(), pending);
-              return CommandResult.createApplied(getNextSnapshotId());
+              return CommandResult.createApplied(state.getNextSnapshotId());
             });
   }
 
@@ -377,90 +363,17 @@ final class CatalogStateMachine {
 
   private CommandResult commitSnapshot(
       List<TableUpdate> updates, Delta.@Nullable Settlement settlement) {
-    long snapshotId = getNextSnapshotId();
+    long snapshotId = state.getNextSnapshotId();
     emitDelta(new Delta.Commit(snapshotId, wallTimeMillis, catalogTimeMillis, updates, settlement));
     return CommandResult.createApplied(snapshotId);
-  }
-
-  private long getNextSnapshotId() {
-    return state.getLatestSnapshot().snapshotId() + 1;
-  }
-
-  private CommandResult acquireLease(Command.AcquireLease acquire) {
-    Lease lease = leases.get(acquire.name());
-    if (lease != null
-        && lease.expiryMillis() > catalogTimeMillis
-        && !lease.nodeId().equals(acquire.nodeId())) {
-      return CommandResult.createConflict(
-          "Lease is held: name=%s, nodeId=%s".formatted(acquire.name(), lease.nodeId()));
-    }
-    leases.put(
-        acquire.name(), new Lease(acquire.nodeId(), catalogTimeMillis + acquire.durationMillis()));
-    return CommandResult.APPLIED;
-  }
-
-  private CommandResult updateNodes(List<NodeInfo> nodes) {
-    List<NodeInfo> changedNodes = new ArrayList<>();
-    for (NodeInfo node : nodes) {
-      NodeInfo updated = node;
-      if (node.state() == NodeInfo.State.DOWN) {
-        leases.values().removeIf(lease -> lease.nodeId().equals(node.nodeId()));
-      } else {
-        updated =
-            Nodes.withState(
-                node,
-                drainingNodeIds.contains(node.nodeId())
-                    ? NodeInfo.State.DRAINING
-                    : NodeInfo.State.UP);
-      }
-      if (!updated.equals(state.findNode(node.nodeId()))) {
-        changedNodes.add(updated);
-      }
-    }
-    return changedNodes.isEmpty()
-        ? CommandResult.APPLIED
-        : emitDelta(new Delta.MembershipChange(changedNodes, List.of()));
-  }
-
-  private CommandResult setNodeDraining(Command.SetNodeDraining set) {
-    NodeInfo node = getNode(set.nodeId());
-    if (set.keepsRequiredNodes()) {
-      NodeRules.checkRemovable(node, state.getNodes());
-    }
-    if (set.isDraining()) {
-      drainingNodeIds.add(set.nodeId());
-    } else {
-      drainingNodeIds.remove(set.nodeId());
-    }
-    return updateNodes(List.of(node));
-  }
-
-  private CommandResult removeNode(String nodeId) {
-    NodeInfo node = getNode(nodeId);
-    if (node.state() != NodeInfo.State.DOWN) {
-      throw new LogLakeException(
-          ErrorCode.INVALID_PARAMETER_VALUE,
-          "Stop the node before removing it: nodeId=%s, state=%s".formatted(nodeId, node.state()));
-    }
-    drainingNodeIds.remove(nodeId);
-    return emitDelta(new Delta.MembershipChange(List.of(), List.of(nodeId)));
-  }
-
-  private NodeInfo getNode(String nodeId) {
-    NodeInfo node = state.findNode(nodeId);
-    if (node == null) {
-      throw new LogLakeException(
-          ErrorCode.UNDEFINED_OBJECT, "Node is not registered: nodeId=" + nodeId);
-    }
-    return node;
   }
 
   private CommandResult advanceHeader(Command.AdvanceHeader advance) {
     Header header = state.getHeader();
     if (!header.catalogId().equals(advance.catalogId())) {
-      return createHistoryConflict();
+      return ownership.createHistoryConflict();
     }
-    leases.values().removeIf(lease -> lease.expiryMillis() <= catalogTimeMillis);
+    membership.removeExpiredLeases(catalogTimeMillis);
     long firstRetainedId =
         Math.clamp(
             advance.firstRetainedSnapshotId(),
@@ -480,152 +393,6 @@ final class CatalogStateMachine {
     return advanced.equals(header)
         ? CommandResult.APPLIED
         : emitDelta(new Delta.HeaderChange(advanced));
-  }
-
-  private CommandResult recordBackup(Command.RecordBackup backup) {
-    Header header = state.getHeader();
-    return header.catalogId().equals(backup.catalogId())
-            && backup.snapshotId() >= header.backupSnapshotId()
-        ? emitDelta(new Delta.HeaderChange(header.withBackup(backup.snapshotId(), backup.path())))
-        : createHistoryConflict();
-  }
-
-  private CommandResult createHistoryConflict() {
-    return CommandResult.createConflict(
-        "The catalog was suspended or restored: position=" + state.getPosition());
-  }
-
-  private CommandResult suspendCatalog(Command.Suspend suspend) {
-    Header header = state.getHeader();
-    if (header.needsRestore()) {
-      return CommandResult.APPLIED;
-    }
-    if (!header.catalogId().equals(suspend.catalogId())) {
-      return createHistoryConflict();
-    }
-    var suspension = new Suspension(suspend.needsRestore(), suspend.reason(), getActiveSequence());
-    return emitDelta(
-        new Delta.HeaderChange(header.withSuspension(suspend.newCatalogId(), suspension)));
-  }
-
-  /** Excludes the deltas of a suspension, which could otherwise hide that the state is behind. */
-  private long getActiveSequence() {
-    Suspension suspension = state.getHeader().suspension();
-    return suspension == null ? state.getSequence() : suspension.sequence();
-  }
-
-  private CommandResult checkOwnership(Command.CheckOwnership check) {
-    if (!state.getPosition().includes(check.position())) {
-      return createHistoryConflict();
-    }
-    findOwnershipViolation(check)
-        .ifPresent(
-            reason ->
-                suspendCatalog(
-                    new Command.Suspend(
-                        check.position().catalogId(), check.token(), true, reason)));
-    Header header = state.getHeader();
-    if (header.suspension() != null) {
-      if (header.needsRestore()) {
-        return CommandResult.createError(header.suspension().createError());
-      }
-      emitDelta(new Delta.HeaderChange(header.withSuspension(header.catalogId(), null)));
-    }
-    if (check.addsClaim()) {
-      claims.addClaim(check.token());
-    }
-    return CommandResult.APPLIED;
-  }
-
-  private Optional<String> findOwnershipViolation(Command.CheckOwnership check) {
-    String reason = "its disks were rolled back, or another cluster has taken over its files: ";
-    return check.backupSequence() > getActiveSequence()
-        ? Optional.of(
-            reason
-                + "sequence=%d, backupSequence=%d"
-                    .formatted(getActiveSequence(), check.backupSequence()))
-        : check.storedClaims().stream()
-            .filter(claims::isForeign)
-            .findFirst()
-            .map(
-                claim ->
-                    reason + "unknownClaim=" + claim.formatPath(state.getHeader().storageId()));
-  }
-
-  private CommandResult stageRestorePart(Command.StageRestorePart part) {
-    CatalogRestorer.checkRestorable(state);
-    if (part.index() == 0) {
-      restoreParts.clear();
-    } else {
-      checkStagedRestore(part.catalogId());
-    }
-    restoreParts.add(part);
-    return CommandResult.APPLIED;
-  }
-
-  private void checkStagedRestore(String catalogId) {
-    if (restoreParts.isEmpty() || !restoreParts.getFirst().catalogId().equals(catalogId)) {
-      throw new LogLakeException(
-          ErrorCode.DUPLICATE_OBJECT,
-          "Another restore has replaced this one: catalogId=" + catalogId);
-    }
-  }
-
-  private CommandResult restoreBackup(Command.Restore restore) {
-    CatalogRestorer.checkRestorable(state);
-    CatalogState.Image backup = restore.backup();
-    if (backup == null) {
-      checkStagedRestore(restore.catalogId());
-      backup =
-          CatalogCodec.decode(
-              Bytes.concat(
-                  restoreParts.stream()
-                      .map(Command.StageRestorePart::content)
-                      .toArray(byte[][]::new)),
-              CatalogState.Image.class);
-    }
-    restoreParts.clear();
-    Claim claim = restore.claim();
-    if (claim != null) {
-      claims.replaceClaims(List.of(claim));
-      // A remembered commit may not be part of the backup.
-      recentResults.clear();
-    }
-    LongUnaryOperator computeFirstId =
-        usedId -> claim == null ? usedId + RESTORE_ID_GAP : claim.number();
-    long snapshotId =
-        computeFirstId.applyAsLong(
-            Math.max(getNextSnapshotId(), backup.baseSnapshot().snapshotId()));
-    List<TableState.Image> tables = backup.baseSnapshot().tables();
-    Map<String, Catalog.Property> properties = backup.properties();
-    if (claim != null) {
-      // Caches of running nodes compare versions, and may hold later ones than the backup.
-      tables = tables.stream().map(table -> table.withVersion(snapshotId)).toList();
-      properties =
-          Maps.transformValues(
-              properties, property -> new Catalog.Property(claim.number(), property.value()));
-      transactions.loadSequences(claim.number(), 0);
-    }
-    deltaLog.clear();
-    state.loadImage(
-        new CatalogState.Image(
-            new Header(
-                restore.catalogId(),
-                backup.header().storageId(),
-                snapshotId,
-                snapshotId,
-                computeFirstId.applyAsLong(backup.header().uploadEpoch()),
-                // The restored state may be newer than every stored backup.
-                claim == null ? snapshotId : 0,
-                null,
-                null),
-            computeFirstId.applyAsLong(Math.max(state.getSequence(), backup.sequence())),
-            new SnapshotState.Image(snapshotId, tables, null),
-            List.of(),
-            state.getNodes(),
-            properties,
-            backup.finalPositions()));
-    return CommandResult.createApplied(snapshotId);
   }
 
   private CommandResult emitDelta(Delta delta) {

@@ -131,7 +131,7 @@ sealed interface Command {
    * @param token a random id for the new claim, or for the suspended history
    */
   record CheckOwnership(
-      CatalogProtocol.Position position,
+      Position position,
       List<Claim> storedClaims,
       long backupSequence,
       String token,

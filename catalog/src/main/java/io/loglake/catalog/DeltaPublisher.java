@@ -1,7 +1,6 @@
 package io.loglake.catalog;
 
 import io.loglake.catalog.CatalogProtocol.CatchUpReply;
-import io.loglake.catalog.CatalogProtocol.Position;
 import io.loglake.catalog.CatalogProtocol.Update;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,9 @@
 package io.loglake.catalog;
 
 import com.google.common.base.Preconditions;
+import io.loglake.catalog.CatalogProtocol.Update;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
@@ -12,9 +15,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Calls a member that this client cannot reach through one that it can. Thread-safe. */
 final class MemberRouter implements RpcClient {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MemberRouter.class);
   private static final RpcMethod FORWARD = new RpcMethod("catalog.forward", false);
   private static final RpcMethod FORWARD_BULK = new RpcMethod("catalog.forward_bulk", true);
 
@@ -101,5 +108,22 @@ final class MemberRouter implements RpcClient {
     CompletableFuture<byte[]> result = forwarded.exceptionallyCompose(_ -> direct);
     var _ = direct.thenAccept(result::complete);
     return result;
+  }
+
+  <T> T callAndWait(
+      String address, RpcMethod method, Object request, Duration timeout, Class<T> replyType) {
+    return CatalogCodec.decode(
+        Futures.await(call(address, method, CatalogCodec.encode(request), timeout)), replyType);
+  }
+
+  /** Returns null if the relay at {@code address} fails. */
+  @Nullable Update tryCallRelay(
+      String address, RpcMethod method, Object request, Duration timeout) {
+    try {
+      return callAndWait(address, method, request, timeout, Update.class);
+    } catch (LogLakeException exception) {
+      LOGGER.debug("The call failed: address={}, method={}", address, method.name(), exception);
+      return null;
+    }
   }
 }

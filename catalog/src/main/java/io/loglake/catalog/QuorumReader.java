@@ -43,7 +43,7 @@ final class QuorumReader {
     this.rpcClient = rpcClient;
   }
 
-  LeaderUpdate readLeader(CatalogProtocol.Position position) {
+  LeaderUpdate readLeader(Position position) {
     byte[] request = CatalogCodec.encode(position);
     var round = new Round();
     for (String address : addresses) {

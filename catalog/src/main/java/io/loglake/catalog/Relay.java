@@ -1,7 +1,6 @@
 package io.loglake.catalog;
 
 import io.loglake.catalog.CatalogProtocol.Heartbeat;
-import io.loglake.catalog.CatalogProtocol.Position;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.rpc.RpcServer;

@@ -1,6 +1,5 @@
 package io.loglake.catalog;
 
-import io.loglake.catalog.CatalogProtocol.Position;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;

@@ -52,7 +52,7 @@ final class TransactionApplier {
     if (conflict.isPresent()) {
       return conflict.get();
     }
-    var batch = new DefinitionBatch(state, tableIdOffset);
+    var batch = new TransactionBuilder(state, tableIdOffset);
     transaction.tableCommands().forEach(batch::addCommand);
     Optional<String> fileConflict = batch.findFileConflict(transaction.fileUpdates());
     if (fileConflict.isPresent()) {
@@ -104,7 +104,7 @@ final class TransactionApplier {
       List<Command.SetProperty> propertyCommands,
       long tableIdOffset,
       int minFieldId) {
-    var batch = new DefinitionBatch(state, tableIdOffset, minFieldId);
+    var batch = new TransactionBuilder(state, tableIdOffset, minFieldId);
     tableCommands.forEach(batch::addCommand);
     synchronized (state) {
       propertyCommands.forEach(
@@ -115,7 +115,7 @@ final class TransactionApplier {
     return createBatchResult(batch);
   }
 
-  private CommandResult createBatchResult(DefinitionBatch batch) {
+  private CommandResult createBatchResult(TransactionBuilder batch) {
     TableDefinition createdTable = null;
     for (TableUpdate update : batch.getUpdates()) {
       if (update.operation() == Operation.CREATE) {

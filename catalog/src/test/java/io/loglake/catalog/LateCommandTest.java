@@ -203,7 +203,7 @@ class LateCommandTest {
   }
 
   private Request createRequest(Consumer<DefinitionBatch> builder) {
-    var batch = new DefinitionBatch(catalog.state, 0, 0);
+    var batch = new TransactionBuilder(catalog.state, 0, 0);
     builder.accept(batch);
     return new Request("", batch.createCommand(catalog.state.getSequence(), List.of()));
   }
