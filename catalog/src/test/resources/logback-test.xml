@@ -4,6 +4,6 @@
   </appender>
   <logger name="org.apache.ratis" level="WARN"/>
   <logger name="org.apache.ratis.util.JmxRegister" level="OFF"/>
-  <logger name="io.loglake.catalog.GarbageCollector" level="WARN"/>
+  <logger name="io.loglake.catalog.service.GarbageCollector" level="WARN"/>
   <root level="INFO"><appender-ref ref="console"/></root>
 </configuration>

@@ -109,7 +109,7 @@ public final class CatalogSettings {
 
   private CatalogSettings() {}
 
-  static List<String> getMemberAddresses(Settings settings) {
+  public static List<String> getMemberAddresses(Settings settings) {
     List<String> addresses = settings.get(ADDRESSES);
     if (!Set.of(1, 3, 5).contains(addresses.size())
         || Set.copyOf(addresses).size() != addresses.size()) {

@@ -6,7 +6,7 @@ package io.loglake.catalog;
  *
  * @param number the quotient of its snapshot ids and {@link #RESTORE_ID_GAP}
  */
-record Incarnation(String storageId, long number) {
+public record Incarnation(String storageId, long number) {
   /** A restore skips at least this many ids, so that none from the lost history is used again. */
-  static final long RESTORE_ID_GAP = 1_000_000_000;
+  public static final long RESTORE_ID_GAP = 1_000_000_000;
 }

@@ -20,7 +20,7 @@ public record RestoreOptions(
   /** Begins the key of every property that describes the bundled Kafka nodes. */
   public static final String KAFKA_PROPERTY_PREFIX = "ingest/kafka";
 
-  static RestoreOptions ofBackup(@Nullable String backupPath) {
+  public static RestoreOptions ofBackup(@Nullable String backupPath) {
     return new RestoreOptions(backupPath, false, Set.of(), Set.of());
   }
 }

@@ -88,7 +88,7 @@ public final class TableDefinitions {
   }
 
   /** Each incarnation has its own field ids, because a restore may undo added columns. */
-  static int computeMinFieldId(Incarnation incarnation) {
+  public static int computeMinFieldId(Incarnation incarnation) {
     return Math.toIntExact(
         Column.FIRST_USER_FIELD_ID
             + incarnation.number() * MAX_COLUMN_COUNT * Column.FIELD_ID_STEP);
@@ -101,7 +101,7 @@ public final class TableDefinitions {
         .reduce(Column.FIRST_USER_FIELD_ID, Math::max);
   }
 
-  static TableDefinition addColumn(
+  public static TableDefinition addColumn(
       TableDefinition table, ColumnDefinition definition, int minFieldId) {
     TableSchema schema = table.schema();
     List<Column> columns = new ArrayList<>(schema.columns());

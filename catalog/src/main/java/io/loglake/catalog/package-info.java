@@ -1,5 +1,5 @@
 /**
- * The catalog: a state machine of tables, snapshots, offsets and membership, with its client,
- * backups and garbage collection.
+ * The API of the catalog, which holds tables, snapshots, source positions and membership. Start at
+ * {@link io.loglake.catalog.Catalog}.
  */
 package io.loglake.catalog;

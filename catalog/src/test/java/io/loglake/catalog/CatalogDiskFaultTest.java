@@ -7,6 +7,7 @@ import static io.loglake.catalog.TestTables.readTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import io.loglake.catalog.client.CatalogClient;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;

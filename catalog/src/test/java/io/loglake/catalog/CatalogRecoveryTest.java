@@ -8,6 +8,7 @@ import static io.loglake.catalog.TestTables.readTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.catalog.client.CatalogClient;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.testing.ExpectedFailure;

@@ -8,6 +8,8 @@ import static io.loglake.catalog.TestTables.createTable;
 import static io.loglake.catalog.TestTables.readTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.catalog.client.CatalogClient;
+import io.loglake.catalog.state.TableState;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.cluster.NodeInfo;
@@ -126,7 +128,7 @@ class ReplicatedCatalogTest {
       cluster.healLinks();
       waitUntil(() -> cluster.getSnapshotId(leader) == 2);
       reader.awaitReady(Duration.ofSeconds(30));
-      waitUntil(() -> reader.state.getLatestSnapshot().snapshotId() == 2);
+      waitUntil(() -> reader.getState().getLatestSnapshot().snapshotId() == 2);
     }
   }
 

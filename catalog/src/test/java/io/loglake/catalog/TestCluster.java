@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.catalog.client.CatalogClient;
+import io.loglake.catalog.protocol.CatalogProtocol;
+import io.loglake.catalog.service.CatalogService;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
@@ -49,9 +52,9 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
  * Catalog members and clients in one process, on real sockets and directories, with links that a
  * test can cut.
  */
-final class TestCluster implements AutoCloseable {
-  final ObjectStore objectStore;
-  final Map<String, String> settings =
+public final class TestCluster implements AutoCloseable {
+  public final ObjectStore objectStore;
+  public final Map<String, String> settings =
       new HashMap<>(
           Map.of(
               "catalog.commit_interval",
@@ -72,20 +75,20 @@ final class TestCluster implements AutoCloseable {
       new ConcurrentHashMap<>();
   private final Set<String> cutLinks = ConcurrentHashMap.newKeySet();
   final AtomicInteger submitRepliesToLose = new AtomicInteger();
-  volatile boolean delaysSubmissions;
+  public volatile boolean delaysSubmissions;
 
   /** Each action delivers a submission whose sender has timed out, and waits for its outcome. */
-  final List<Runnable> delayedSubmissions = new CopyOnWriteArrayList<>();
+  public final List<Runnable> delayedSubmissions = new CopyOnWriteArrayList<>();
 
   volatile Duration voteReplyDelay = Duration.ZERO;
   volatile boolean delaysPreVotes;
-  long heapBytes = 1L << 30;
+  public long heapBytes = 1L << 30;
 
-  TestCluster(Path directory, int memberCount) {
+  public TestCluster(Path directory, int memberCount) {
     this(directory, memberCount, new MemoryObjectStore());
   }
 
-  TestCluster(Path directory, int memberCount, ObjectStore objectStore) {
+  public TestCluster(Path directory, int memberCount, ObjectStore objectStore) {
     this.objectStore = objectStore;
     this.directory = directory;
     for (int index = 0; index < memberCount; index++) {
@@ -98,14 +101,14 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Short timeouts cause elections during a test's other steps. */
-  static TestCluster createWithShortTimeouts(Path directory, int memberCount) {
+  public static TestCluster createWithShortTimeouts(Path directory, int memberCount) {
     var cluster = new TestCluster(directory, memberCount);
     cluster.settings.put("catalog.election_timeout", "300ms");
     cluster.settings.put("catalog.node_timeout", "3s");
     return cluster;
   }
 
-  static void waitUntil(BooleanSupplier condition) {
+  public static void waitUntil(BooleanSupplier condition) {
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(40);
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime() - deadlineNanos)
@@ -115,12 +118,12 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  TestCluster startAll() {
+  public TestCluster startAll() {
     IntStream.range(0, servers.size()).forEach(this::startMember);
     return this;
   }
 
-  void stopAll() {
+  public void stopAll() {
     List.copyOf(members.keySet()).forEach(this::stopMember);
   }
 
@@ -164,24 +167,24 @@ final class TestCluster implements AutoCloseable {
             createMemberStore(index)));
   }
 
-  void stopMember(int index) {
+  public void stopMember(int index) {
     members.remove(index).close();
   }
 
   /** Deletes what a reboot of the member's machine would. */
-  void deleteWitness(int index) throws IOException {
+  public void deleteWitness(int index) throws IOException {
     deleteDirectory(directory.resolve("witness" + index));
   }
 
-  Path getDataDirectory(int index) {
+  public Path getDataDirectory(int index) {
     return directory.resolve("member" + index);
   }
 
-  void wipeDisk(int index) throws IOException {
+  public void wipeDisk(int index) throws IOException {
     deleteDirectory(getDataDirectory(index));
   }
 
-  void copyDisk(int index) throws IOException {
+  public void copyDisk(int index) throws IOException {
     Path source = getDataDirectory(index);
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
@@ -190,12 +193,12 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  void rollBackDisk(int index) throws IOException {
+  public void rollBackDisk(int index) throws IOException {
     wipeDisk(index);
     Files.move(directory.resolve("copy" + index), getDataDirectory(index));
   }
 
-  int awaitLeader() {
+  public int awaitLeader() {
     var leader = new AtomicInteger(-1);
     waitUntil(
         () -> {
@@ -219,21 +222,21 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Waits until every running member counts toward a majority, so that another can be stopped. */
-  void awaitRecovery() {
+  public void awaitRecovery() {
     waitUntil(() -> members.keySet().stream().allMatch(this::hasRecovered));
   }
 
-  long getSnapshotId(int index) {
+  public long getSnapshotId(int index) {
     return members.get(index).getStateMachine().getState().getLatestSnapshot().snapshotId();
   }
 
   /** Makes calls from a member or client to a member fail. */
-  void cutLink(String sourceName, int targetIndex) {
+  public void cutLink(String sourceName, int targetIndex) {
     cutLinks.add(sourceName + ">" + servers.get(targetIndex).getAddress());
   }
 
   /** Makes a member's quorum listings fail, which every claim and backup needs. */
-  void cutObjectStore(int index) {
+  public void cutObjectStore(int index) {
     cutLinks.add("member" + index + ">store");
   }
 
@@ -251,11 +254,11 @@ final class TestCluster implements AutoCloseable {
     cutLinks.clear();
   }
 
-  CatalogClient startClient(String nodeId) {
+  public CatalogClient startClient(String nodeId) {
     return startClient(nodeId, Map.of());
   }
 
-  CatalogClient startClient(String nodeId, Map<String, String> extraSettings) {
+  public CatalogClient startClient(String nodeId, Map<String, String> extraSettings) {
     var node =
         new NodeInfo(
             nodeId, Set.of(Role.QUERY), "zone", "127.0.0.1:1", 1, NodeInfo.State.UP, Map.of());
@@ -267,7 +270,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Starts a client that can be a relay. Calls to it reach its handlers without a socket. */
-  CatalogClient startRelayingClient(String nodeId) {
+  public CatalogClient startRelayingClient(String nodeId) {
     String address = nodeId + ":1";
     CatalogClient client =
         CatalogClient.start(
@@ -294,7 +297,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Makes the relay {@code nodeId} accept calls and never answer. */
-  void silenceRelay(String nodeId) {
+  public void silenceRelay(String nodeId) {
     relayHandlers.replaceAll(
         (key, handler) -> key.startsWith(nodeId + ":") ? _ -> new CompletableFuture<>() : handler);
   }

@@ -18,9 +18,9 @@ import java.util.Map;
 import java.util.Random;
 
 /** Builds tables, files and checkpoints for tests. */
-final class TestTables {
-  static final String TOPIC_ID = "topic-1";
-  static final List<ColumnDefinition> COLUMNS =
+public final class TestTables {
+  public static final String TOPIC_ID = "topic-1";
+  public static final List<ColumnDefinition> COLUMNS =
       List.of(
           new ColumnDefinition("event_time", DataType.TIMESTAMP, false),
           new ColumnDefinition("user_id", DataType.BIGINT, true),
@@ -28,13 +28,13 @@ final class TestTables {
 
   private TestTables() {}
 
-  static long createTable(Catalog catalog, String name) {
+  public static long createTable(Catalog catalog, String name) {
     return catalog
         .createTable(name, COLUMNS, Map.of("time_column", "event_time", "bucket_by", "user_id"))
         .tableId();
   }
 
-  static DataFile createFile(String path, int level, long rowCount) {
+  public static DataFile createFile(String path, int level, long rowCount) {
     return new DataFile(
         path,
         level,
@@ -48,7 +48,7 @@ final class TestTables {
   }
 
   /** Returns a one-row file whose metadata does not compress. */
-  static DataFile createRandomFile(String path, Random random) {
+  public static DataFile createRandomFile(String path, Random random) {
     long minMillis = random.nextLong(1L << 60);
     return new DataFile(
         path,
@@ -62,7 +62,7 @@ final class TestTables {
         Map.of());
   }
 
-  static Checkpoint createCheckpoint(
+  public static Checkpoint createCheckpoint(
       Catalog catalog, long tableId, int partition, long startOffset, long endOffset) {
     return new Checkpoint(
         tableId,
@@ -73,7 +73,7 @@ final class TestTables {
   }
 
   /** Commits one checkpoint per offset of partition 0. */
-  static void appendRows(Catalog catalog, long tableId, long startOffset, long endOffset) {
+  public static void appendRows(Catalog catalog, long tableId, long startOffset, long endOffset) {
     for (long offset = startOffset; offset < endOffset; offset++) {
       assertThat(
               catalog.commitCheckpoint(createCheckpoint(catalog, tableId, 0, offset, offset + 1)))
@@ -81,17 +81,17 @@ final class TestTables {
     }
   }
 
-  static TableSnapshot readTable(Catalog catalog, long tableId) {
+  public static TableSnapshot readTable(Catalog catalog, long tableId) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       return snapshot.findTable(tableId).orElseThrow();
     }
   }
 
-  static List<DataFile> listFiles(Catalog catalog, long tableId) {
+  public static List<DataFile> listFiles(Catalog catalog, long tableId) {
     return readTable(catalog, tableId).findFiles(BucketRange.ALL, TimeRange.ALL);
   }
 
-  static void assertFailsWith(ErrorCode expectedCode, Runnable operation) {
+  public static void assertFailsWith(ErrorCode expectedCode, Runnable operation) {
     assertThatThrownBy(operation::run)
         .isInstanceOfSatisfying(
             LogLakeException.class,

@@ -7,6 +7,7 @@ import static io.loglake.catalog.TestTables.createTable;
 import static io.loglake.catalog.TestTables.readTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.catalog.client.CatalogClient;
 import io.loglake.core.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Longs;
 import com.google.common.reflect.Reflection;
 import io.loglake.catalog.Catalog;
-import io.loglake.catalog.LocalCatalog;
+import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import java.time.Clock;

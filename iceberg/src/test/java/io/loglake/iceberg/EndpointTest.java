@@ -14,7 +14,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;
-import io.loglake.catalog.LocalCatalog;
+import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.Json;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ByteRange;

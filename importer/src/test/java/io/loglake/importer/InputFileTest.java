@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.loglake.catalog.Catalog;
-import io.loglake.catalog.LocalCatalog;
+import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;

@@ -4,7 +4,7 @@ import static io.loglake.kafka.KafkaTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.loglake.catalog.LocalCatalog;
+import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;

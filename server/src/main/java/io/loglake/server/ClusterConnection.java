@@ -1,8 +1,8 @@
 package io.loglake.server;
 
 import io.loglake.blob.BlobObjectStore;
-import io.loglake.catalog.CatalogClient;
 import io.loglake.catalog.CatalogSettings;
+import io.loglake.catalog.client.CatalogClient;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.Membership;

@@ -1,9 +1,9 @@
 package io.loglake.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.loglake.catalog.CatalogClient;
 import io.loglake.catalog.CatalogSettings;
 import io.loglake.catalog.NodeRules;
+import io.loglake.catalog.client.CatalogClient;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;

@@ -1,6 +1,6 @@
 package io.loglake.sql;
 
-import io.loglake.catalog.LocalCatalog;
+import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.MemoryObjectStore;

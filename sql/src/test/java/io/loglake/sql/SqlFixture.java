@@ -3,7 +3,7 @@ package io.loglake.sql;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.CatalogSnapshot;
-import io.loglake.catalog.LocalCatalog;
+import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;

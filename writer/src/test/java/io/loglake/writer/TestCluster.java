@@ -2,7 +2,7 @@ package io.loglake.writer;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
-import io.loglake.catalog.LocalCatalog;
+import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.Futures;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;

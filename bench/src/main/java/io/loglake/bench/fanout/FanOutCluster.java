@@ -2,7 +2,7 @@ package io.loglake.bench.fanout;
 
 import io.loglake.bench.ProfileTables;
 import io.loglake.catalog.Checkpoint;
-import io.loglake.catalog.LocalCatalog;
+import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;

@@ -2,10 +2,10 @@ package io.loglake.bench.faults;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
-import io.loglake.catalog.CatalogClient;
-import io.loglake.catalog.CatalogService;
 import io.loglake.catalog.CatalogSettings;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.client.CatalogClient;
+import io.loglake.catalog.service.CatalogService;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;

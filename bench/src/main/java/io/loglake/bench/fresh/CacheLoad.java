@@ -5,7 +5,7 @@ import io.loglake.bench.ProfileTables;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.Checkpoint.SourceRange;
-import io.loglake.catalog.LocalCatalog;
+import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.table.Column;

@@ -47,7 +47,7 @@ final class RatisInstance implements AutoCloseable {
   private final RecoveryGate gate;
   private final ElectionMonitor electionMonitor;
   private final PeerMonitor peerMonitor;
-  private final ProgressWitness witness;
+  private final VolatileProgressFile witness;
   private final RatisStateMachine stateMachine;
   private final RaftServer server;
   private final ClientId clientId = ClientId.randomId();
@@ -82,7 +82,7 @@ final class RatisInstance implements AutoCloseable {
             options.electionTimeout().multipliedBy(2),
             address -> RaftMember.probePeer(rpcClient, address));
     this.witness =
-        new ProgressWitness(
+        new VolatileProgressFile(
             options.witnessDirectory(), options.dataDirectory(), options.getSelfAddress());
     this.stateMachine = new RatisStateMachine(state, this::persistBeforeApply);
     var parameters = new Parameters();
@@ -102,11 +102,11 @@ final class RatisInstance implements AutoCloseable {
   }
 
   void start() throws IOException {
-    Optional<ProgressWitness.Content> witnessed = witness.readProgress();
+    Optional<VolatileProgressFile.Content> witnessed = witness.readProgress();
     boolean isEmpty =
         MoreFiles.listFiles(Files.createDirectories(options.getStorageDirectory())).isEmpty();
     directory.repairFailedWrites(
-        witnessed.map(ProgressWitness.Content::progress).orElse(Progress.EMPTY).term());
+        witnessed.map(VolatileProgressFile.Content::progress).orElse(Progress.EMPTY).term());
     directory.deletePartialSnapshots();
     storedLogId = directory.readLogId();
     server.start();
@@ -115,7 +115,7 @@ final class RatisInstance implements AutoCloseable {
     Progress local = getProgress();
     // A sole member needs no vote, so its log may already end with an entry of a new term.
     boolean isSoleMember = options.addresses().size() == 1;
-    Predicate<ProgressWitness.Content> isStored =
+    Predicate<VolatileProgressFile.Content> isStored =
         content ->
             (content.logId() == null || content.logId().equals(findLogId()))
                 && (isSoleMember

@@ -19,7 +19,7 @@ final class TrustOverride {
   TrustOverride(RaftOptions options) {
     String token = Objects.requireNonNullElse(options.trustToken(), "");
     try (var witness =
-        new ProgressWitness(
+        new VolatileProgressFile(
             options.witnessDirectory(), options.dataDirectory(), options.getSelfAddress())) {
       boolean hasChanged = !witness.replaceTrustToken(token).orElse(token).equals(token);
       isEnabled = hasChanged && !token.isEmpty();

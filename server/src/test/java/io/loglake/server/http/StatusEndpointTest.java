@@ -3,7 +3,7 @@ package io.loglake.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.catalog.Catalog;
-import io.loglake.catalog.LocalCatalog;
+import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;

@@ -1,0 +1,82 @@
+package io.loglake.catalog.backup;
+
+import io.loglake.catalog.state.CatalogStateMachine;
+import io.loglake.catalog.state.Claim;
+import io.loglake.catalog.state.Command;
+import io.loglake.catalog.state.CommandResult;
+import io.loglake.catalog.state.ObjectPaths;
+import io.loglake.catalog.state.Position;
+import io.loglake.catalog.state.Suspension;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ObjectStore;
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * A leader's proof that its catalog is current and the only owner of its objects. The leader lists
+ * the evidence and the state machine evaluates it, so a deposed leader cannot suspend a healthy
+ * catalog. See journal/design/catalog-ownership.md. Thread-safe if {@code random} is.
+ */
+public final class StoreOwnership {
+  private final CatalogStateMachine stateMachine;
+  private final ObjectStore objectStore;
+  private final Function<Command, CommandResult> submitter;
+  private final RandomGenerator random;
+
+  public StoreOwnership(
+      CatalogStateMachine stateMachine,
+      ObjectStore objectStore,
+      Function<Command, CommandResult> submitter,
+      RandomGenerator random) {
+    this.stateMachine = stateMachine;
+    this.objectStore = objectStore;
+    this.submitter = submitter;
+    this.random = random;
+  }
+
+  /** Throws {@code UNAVAILABLE} unless the catalog owned its objects when this call began. */
+  public void checkOwnership() {
+    checkOwnership(false);
+  }
+
+  /** Checks ownership, then stores a new claim. */
+  public void renewClaim() {
+    checkOwnership(true);
+  }
+
+  private void checkOwnership(boolean addsClaim) {
+    Position position = stateMachine.getState().getPosition();
+    String storageId = stateMachine.getState().getHeader().storageId();
+    var claimStore = new ClaimStore(objectStore, storageId);
+    List<Claim> storedClaims = claimStore.listClaims();
+    long backupSequence = findBackupSequence(storageId);
+    String token = ObjectPaths.createRandomId(random);
+    CommandResult result =
+        submitter.apply(
+            new Command.CheckOwnership(position, storedClaims, backupSequence, token, addsClaim));
+    if (!result.isApplied()) {
+      throw new LogLakeException(ErrorCode.UNAVAILABLE, result.message());
+    }
+    stateMachine
+        .findClaim(token)
+        .ifPresent(
+            claim -> {
+              claimStore.writeClaim(claim);
+              claimStore.deleteOldClaims(storedClaims);
+            });
+  }
+
+  /** A log that lost even its first entry has a new storage id, so any backup may be its own. */
+  private long findBackupSequence(String storageId) {
+    var backups = new CatalogBackups(objectStore);
+    Suspension suspension = stateMachine.getState().getHeader().suspension();
+    long sequence = backups.findNewestSequence(storageId);
+    return suspension != null && suspension.sequence() == 1
+        ? backups.findBackupsOfOtherCatalogs(storageId).stream()
+            .mapToLong(CatalogBackups::parseSequence)
+            .reduce(sequence, Math::max)
+        : sequence;
+  }
+}

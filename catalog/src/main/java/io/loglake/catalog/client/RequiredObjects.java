@@ -1,0 +1,98 @@
+package io.loglake.catalog.client;
+
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.backup.CatalogBackups;
+import io.loglake.catalog.state.SnapshotState;
+import io.loglake.catalog.state.TableState;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.DataFile;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Lists the objects that a query or a restore of a catalog can still need. */
+public final class RequiredObjects {
+  private static final String REPLACED_FILES_NAME = "the file list of the retained snapshots";
+  private static final int MAX_NEWEST_FILE_COUNT = 8;
+
+  private RequiredObjects() {}
+
+  /** Returns the objects of {@code latest}, of the retained snapshots and of the newest backup. */
+  public static Set<String> listPaths(CatalogClient catalog, CatalogSnapshot latest) {
+    Set<String> paths = new HashSet<>(latest.listObjectPaths());
+    paths.addAll(catalog.listReplacedPaths());
+    // A full store or a full heap expires the snapshot of the newest backup.
+    var backups = new CatalogBackups(catalog.getObjectStore());
+    catalog
+        .findBackupPath()
+        .map(path -> backups.listObjectPaths(path, catalog.getState().getManifestStore()))
+        .ifPresent(paths::addAll);
+    return paths;
+  }
+
+  /**
+   * Visits the newest backup and the objects of the latest snapshot, also while the catalog is
+   * suspended or some metadata is unreadable. A catalog that needs a restore knows none.
+   *
+   * @return the names of the unreadable metadata objects
+   */
+  public static Set<String> visitKnownPaths(CatalogClient catalog, Consumer<String> visitor) {
+    catalog.synchronizeReplica();
+    if (catalog.needsRestore()) {
+      return Set.of();
+    }
+    catalog.findBackupPath().ifPresent(visitor);
+    Set<String> unreadableNames = new HashSet<>();
+    try (CatalogSnapshot latest = catalog.openLocalSnapshot()) {
+      for (var table : latest.getTables()) {
+        unreadableNames.addAll(((TableState) table).visitReadableObjectPaths(visitor));
+      }
+    }
+    return unreadableNames;
+  }
+
+  /** Returns the newest backup, and some files of the last known commit that added any. */
+  public static Set<String> listNewestPaths(CatalogClient catalog) {
+    catalog.synchronizeReplica();
+    Set<String> paths =
+        new HashSet<>(listNewestFilePaths(catalog.getState().getHistory().snapshots()));
+    catalog.findBackupPath().ifPresent(paths::add);
+    return paths;
+  }
+
+  private static List<String> listNewestFilePaths(List<SnapshotState> snapshots) {
+    return snapshots.reversed().stream()
+        .flatMap(snapshot -> Stream.ofNullable(snapshot.commit()))
+        .map(
+            commit ->
+                commit.updates().stream()
+                    .flatMap(update -> update.addedFiles().stream())
+                    .limit(MAX_NEWEST_FILE_COUNT)
+                    .map(DataFile::path)
+                    .toList())
+        .filter(paths -> !paths.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  /**
+   * As {@link #visitKnownPaths}, for the objects that only the retained snapshots use. A suspended
+   * catalog lists none.
+   */
+  public static Set<String> visitReplacedPaths(CatalogClient catalog, Consumer<String> visitor) {
+    if (catalog.isSuspended()) {
+      return Set.of();
+    }
+    List<String> replacedPaths;
+    try {
+      replacedPaths = catalog.listReplacedPaths();
+    } catch (LogLakeException _) {
+      // The leader reads the manifests of dropped tables for it.
+      return Set.of(REPLACED_FILES_NAME);
+    }
+    replacedPaths.forEach(visitor);
+    return Set.of();
+  }
+}

@@ -1,0 +1,2 @@
+/** The catalog role: serves clients, and runs the leader's background tasks. */
+package io.loglake.catalog.service;

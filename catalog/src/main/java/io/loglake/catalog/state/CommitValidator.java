@@ -1,0 +1,227 @@
+package io.loglake.catalog.state;
+
+import io.loglake.catalog.Checkpoint;
+import io.loglake.catalog.Checkpoint.SourceRange;
+import io.loglake.catalog.state.TableUpdate.RemovedFile;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableChange.Operation;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The checks that make commits exactly-once. Each returns the reason of a conflict, if any. */
+final class CommitValidator {
+  private CommitValidator() {}
+
+  /**
+   * Checks {@code checkpoint} against {@code pending}, the positions of the snapshot being built.
+   */
+  static Optional<String> findConflict(
+      CatalogState.Header header,
+      TableState table,
+      Map<Integer, SourcePosition> pending,
+      Checkpoint checkpoint) {
+    if (checkpoint.parsingFingerprint() != 0
+        && checkpoint.parsingFingerprint()
+            != Checkpoint.computeParsingFingerprint(table.getDefinition())) {
+      return Optional.of(
+          "The table definition changed after the records were parsed: tableId="
+              + checkpoint.tableId());
+    }
+    Map<Integer, SourcePosition> advanced = new HashMap<>();
+    for (SourceRange range : checkpoint.ranges()) {
+      if (range.startOffset() < 0 || range.end().nextOffset() < range.startOffset()) {
+        throw new LogLakeException(
+            ErrorCode.INVALID_PARAMETER_VALUE,
+            "Expected 0 <= startOffset <= end.nextOffset: " + range);
+      }
+      SourcePosition position =
+          advanced.getOrDefault(
+              range.partition(),
+              pending.getOrDefault(
+                  range.partition(), table.getSourcePositions().get(range.partition())));
+      if (position == null && range.requiresPosition()) {
+        return Optional.of(
+            "The partition has no committed start offset: partition=%d, startOffset=%d"
+                .formatted(range.partition(), range.startOffset()));
+      }
+      if (position != null && position.nextOffset() != range.startOffset()) {
+        return Optional.of(
+            "Range does not start at the committed offset: partition=%d, startOffset=%d, committedOffset=%d"
+                .formatted(range.partition(), range.startOffset(), position.nextOffset()));
+      }
+      if (position != null
+          && position.fingerprint() != null
+          && range.startFingerprint() != null
+          && !position.fingerprint().equals(range.startFingerprint())) {
+        return Optional.of(
+            "Range does not follow the committed batch: partition=%d, startFingerprint=%s, committedFingerprint=%s"
+                .formatted(range.partition(), range.startFingerprint(), position.fingerprint()));
+      }
+      Optional<SourcePosition> anyPosition =
+          Stream.of(table.getSourcePositions(), pending, advanced)
+              .filter(positions -> !positions.isEmpty())
+              .findFirst()
+              .map(positions -> positions.values().iterator().next());
+      if (anyPosition.isPresent() && !anyPosition.get().topicId().equals(range.end().topicId())) {
+        return Optional.of(
+            "The source topic was re-created: partition=%d, topicId=%s, committedTopicId=%s"
+                .formatted(range.partition(), range.end().topicId(), anyPosition.get().topicId()));
+      }
+      advanced.put(range.partition(), range.end());
+    }
+    return findAddedFileConflict(header, table, checkpoint.dataFiles(), checkpoint.rejectedFiles());
+  }
+
+  static Optional<String> findConflict(
+      CatalogState.Header header, TableState table, TableUpdate update) {
+    List<DataFile> removedFiles = update.removedFiles().stream().map(RemovedFile::file).toList();
+    validateReplacement(update.operation(), removedFiles, update.addedFiles());
+    validateReplacement(
+        update.operation(), update.removedRejectedFiles(), update.addedRejectedFiles());
+    if (removedFiles.isEmpty() && update.removedRejectedFiles().isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_PARAMETER_VALUE, "A replacement must remove at least one file");
+    }
+    return findFileConflict(header, table, update);
+  }
+
+  static Optional<String> findConflict(
+      CatalogState.Header header, TableState table, Delta.Settlement settlement) {
+    if (table.findInlineFiles(settlement.paths()).size() != settlement.paths().size()) {
+      return Optional.of("A file to settle is no longer inline: tableId=" + settlement.tableId());
+    }
+    return findPathConflict(
+        header,
+        settlement.tableId(),
+        settlement.manifests().stream().map(ManifestReference::path).toList());
+  }
+
+  static Optional<String> findConflict(TableState table, Command.ResetPositions reset) {
+    return Stream.concat(reset.expected().keySet().stream(), reset.replacement().keySet().stream())
+        .filter(
+            partition ->
+                !Objects.equals(
+                    reset.expected().get(partition), table.getSourcePositions().get(partition)))
+        .findFirst()
+        .map(
+            partition ->
+                "Source position changed: partition=%d, position=%s"
+                    .formatted(partition, table.getSourcePositions().get(partition)));
+  }
+
+  /** Throws {@code SERIALIZATION_FAILURE} unless the precondition {@code read} is known to hold. */
+  static void checkUnchanged(CatalogState state, Command.TableRead read) {
+    TableState table = state.getLatestSnapshot().tables().get(read.tableId());
+    if (table != null && table.getVersion() <= read.snapshotId()) {
+      return;
+    }
+    if (read.snapshotId() < state.getHeader().firstStoredSnapshotId()
+        || state.listSnapshotsAfter(read.snapshotId()).stream()
+            .flatMap(snapshot -> Objects.requireNonNull(snapshot.commit()).updates().stream())
+            .anyMatch(
+                update -> update.tableId() == read.tableId() && update.operation().isStatement())) {
+      throw new LogLakeException(
+          ErrorCode.SERIALIZATION_FAILURE,
+          "Another transaction changed a table that this one had read; retry it: table=%s, snapshotId=%d"
+              .formatted(
+                  table == null ? read.tableId() : table.getDefinition().name(),
+                  read.snapshotId()));
+    }
+  }
+
+  static Optional<String> findFileConflict(
+      CatalogState.Header header, TableState table, TableUpdate update) {
+    return Stream.concat(
+            update.removedFiles().stream()
+                .filter(removed -> !table.isLive(removed))
+                .map(RemovedFile::file),
+            update.removedRejectedFiles().stream()
+                .filter(file -> !table.getRejectedFileTree().contains(file)))
+        .findFirst()
+        .map(file -> "File is not live: path=" + file.path())
+        .or(
+            () ->
+                findAddedFileConflict(
+                    header, table, update.addedFiles(), update.addedRejectedFiles()));
+  }
+
+  private static void validateReplacement(
+      Operation operation, List<DataFile> removedFiles, List<DataFile> addedFiles) {
+    if (operation != Operation.COMPACT && operation != Operation.RETENTION) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_PARAMETER_VALUE,
+          "Expected COMPACT or RETENTION: operation=" + operation);
+    }
+    validateDistinctPaths(removedFiles.stream().map(DataFile::path).toList());
+    long removedRowCount = removedFiles.stream().mapToLong(DataFile::rowCount).sum();
+    long addedRowCount = addedFiles.stream().mapToLong(DataFile::rowCount).sum();
+    long removedChecksum = removedFiles.stream().mapToLong(DataFile::rowChecksum).sum();
+    long addedChecksum = addedFiles.stream().mapToLong(DataFile::rowChecksum).sum();
+    if (addedRowCount > removedRowCount
+        || (operation == Operation.COMPACT
+            && (addedRowCount != removedRowCount || addedChecksum != removedChecksum))) {
+      throw new LogLakeException(
+          ErrorCode.DATA_CORRUPTED,
+          "%s would change rows: removedRowCount=%d, addedRowCount=%d, removedChecksum=%x, addedChecksum=%x"
+              .formatted(
+                  operation, removedRowCount, addedRowCount, removedChecksum, addedChecksum));
+    }
+  }
+
+  private static Optional<String> findAddedFileConflict(
+      CatalogState.Header header,
+      TableState table,
+      List<DataFile> dataFiles,
+      List<DataFile> rejectedFiles) {
+    return Stream.concat(
+            dataFiles.stream().filter(table.getInlineFiles()::contains),
+            rejectedFiles.stream().filter(table.getRejectedFileTree()::contains))
+        .findFirst()
+        .map(file -> "File is already live: path=" + file.path())
+        .or(
+            () ->
+                findPathConflict(
+                    header,
+                    table.getDefinition().tableId(),
+                    Stream.concat(dataFiles.stream(), rejectedFiles.stream())
+                        .map(DataFile::path)
+                        .toList()));
+  }
+
+  private static Optional<String> findPathConflict(
+      CatalogState.Header header, long tableId, List<String> paths) {
+    validateDistinctPaths(paths);
+    for (String path : paths) {
+      ObjectPaths.TableObject object =
+          ObjectPaths.parseTablePath(path)
+              .filter(parsed -> parsed.tableId() == tableId)
+              .orElseThrow(
+                  () ->
+                      new LogLakeException(
+                          ErrorCode.INVALID_PARAMETER_VALUE,
+                          "Path is not from allocateFilePath: path=%s, tableId=%d"
+                              .formatted(path, tableId)));
+      if (!object.storageId().equals(header.storageId()) || object.isFenced(header.uploadEpoch())) {
+        return Optional.of(
+            "The object may have been collected as an orphan: path=%s, uploadEpoch=%d"
+                .formatted(path, header.uploadEpoch()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static void validateDistinctPaths(List<String> paths) {
+    if (new HashSet<>(paths).size() != paths.size()) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_PARAMETER_VALUE, "A commit names a file twice: paths=" + paths);
+    }
+  }
+}

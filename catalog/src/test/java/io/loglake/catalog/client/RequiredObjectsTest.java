@@ -1,0 +1,41 @@
+package io.loglake.catalog.client;
+
+import static io.loglake.catalog.TestTables.appendRows;
+import static io.loglake.catalog.TestTables.createTable;
+import static io.loglake.catalog.TestTables.listFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.catalog.TestCluster;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.DataFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RequiredObjectsTest {
+  @Test
+  void startingClientListsTheNewestBackupAndFile(@TempDir Path directory) throws IOException {
+    try (var cluster = TestCluster.createWithShortTimeouts(directory, 1).startAll()) {
+      CatalogClient writer = cluster.startClient("writer");
+      long tableId = createTable(writer, "events");
+      TestCluster.waitUntil(() -> writer.findBackupPath().isPresent());
+      appendRows(writer, tableId, 0, 1);
+      DataFile olderFile = listFiles(writer, tableId).getFirst();
+      appendRows(writer, tableId, 1, 2);
+      DataFile newestFile =
+          listFiles(writer, tableId).stream()
+              .filter(file -> !file.equals(olderFile))
+              .findFirst()
+              .orElseThrow();
+      CatalogClient startedClient = cluster.startClient("blob");
+      startedClient.awaitReady(Duration.ofSeconds(30));
+
+      assertThat(RequiredObjects.listNewestPaths(startedClient))
+          .hasSize(2)
+          .contains(newestFile.path())
+          .anyMatch(path -> path.startsWith(ObjectStore.CATALOG_PREFIX));
+    }
+  }
+}
