@@ -2,16 +2,31 @@ package io.loglake.integration;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Maven lets a module use its dependencies' dependencies; these rules say which it may. */
 class ArchitectureTest {
@@ -19,18 +34,14 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("io.loglake");
-
-  private static String[] getPackages(String modules) {
-    return Arrays.stream(modules.split(" "))
-        .map(module -> "io.loglake." + module + "..")
-        .toArray(String[]::new);
-  }
-
-  @ParameterizedTest(name = "{0}")
-  @CsvSource(
-      delimiter = ':',
-      textBlock =
-          """
+  private static final Path REPOSITORY = Path.of("..");
+  private static final Pattern TEST_ANNOTATION = Pattern.compile("@\\w*Test(Factory)?\\b");
+  private static final Map<String, String> ALLOWED_MODULES =
+      Splitter.on('\n')
+          .omitEmptyStrings()
+          .withKeyValueSeparator(Splitter.on(':').trimResults())
+          .split(
+              """
       core:       core
       workload:   core
       rpc:        core
@@ -51,20 +62,60 @@ class ArchitectureTest {
       query:      core rpc catalog engine scan slices
       sql:        core rpc format catalog engine
       server:     core rpc blob catalog ingest kafka writer compaction engine query sql iceberg s3
-      """)
-  void moduleUsesOnlyItsAllowedModules(String module, String allowedModules) {
+      cli:        core rpc catalog ingest importer compaction workload server bench
+      bench:      core rpc format engine blob catalog cache scan slices ingest query sql workload server cli
+      """);
+
+  /** Modules whose packages are not restructured yet. The package rules skip them. */
+  private static final String[] PENDING_PACKAGES =
+      getPackages("bench blob cache cli engine format query rpc scan server slices sql workload");
+
+  private static String[] getPackages(String modules) {
+    return Arrays.stream(modules.split(" "))
+        .map(module -> "io.loglake." + module + "..")
+        .toArray(String[]::new);
+  }
+
+  private static Set<String> listModules() {
+    return CLASSES.stream()
+        .map(type -> Splitter.on('.').splitToList(type.getName()).get(2))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static List<Path> listSources(String sourceSet) throws IOException {
+    List<Path> sources = new ArrayList<>();
+    try (DirectoryStream<Path> modules =
+        Files.newDirectoryStream(REPOSITORY, path -> Files.exists(path.resolve("pom.xml")))) {
+      for (Path module : modules) {
+        try (Stream<Path> paths = Files.walk(module.resolve("src"))) {
+          paths
+              .filter(
+                  path ->
+                      path.startsWith(module.resolve("src", sourceSet, "java"))
+                          && path.toString().endsWith(".java"))
+              .forEach(sources::add);
+        }
+      }
+    }
+    assertThat(sources).isNotEmpty();
+    return sources;
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listModules")
+  void moduleUsesOnlyItsAllowedModules(String module) {
+    assertThat(ALLOWED_MODULES).containsKey(module);
     DescribedPredicate<JavaClass> isForbidden =
         JavaClass.Predicates.resideInAPackage("io.loglake..")
             .and(
                 JavaClass.Predicates.resideOutsideOfPackages(
-                    getPackages(module + " " + allowedModules)));
+                    getPackages(module + " " + ALLOWED_MODULES.get(module))));
 
     noClasses()
         .that()
         .resideInAnyPackage(getPackages(module))
         .should()
         .dependOnClassesThat(isForbidden)
-        .allowEmptyShould(true)
         .check(CLASSES);
   }
 
@@ -74,7 +125,7 @@ class ArchitectureTest {
       textBlock =
           """
       org.apache.calcite:   sql
-      org.apache.ratis:     catalog
+      org.apache.ratis:     catalog.raft
       org.apache.iceberg:   iceberg
       org.apache.kafka:     ingest kafka writer importer server bench cli
       kafka:                kafka
@@ -97,6 +148,57 @@ class ArchitectureTest {
   @Test
   void modulesHaveNoCycle() {
     slices().matching("io.loglake.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void packagesHaveNoCycle() {
+    slices()
+        .matching("io.loglake.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(
+            JavaClass.Predicates.resideInAnyPackage(PENDING_PACKAGES),
+            DescribedPredicate.alwaysTrue())
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyProcessesConnectToTheReplicatedCatalog() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(getPackages("catalog server cli bench"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            getPackages(
+                "catalog.client catalog.service catalog.backup catalog.protocol catalog.raft"))
+        .check(CLASSES);
+  }
+
+  @Test
+  void eachPackageIsDocumented() throws IOException {
+    assertThat(
+            listSources("main").stream()
+                .filter(
+                    path ->
+                        !List.of(PENDING_PACKAGES)
+                            .contains(getPackages(path.getName(1).toString())[0]))
+                .map(path -> path.resolveSibling("package-info.java"))
+                .distinct()
+                .filter(Files::notExists))
+        .isEmpty();
+  }
+
+  /** {@code scripts/test} selects a module's tests by their package and name. */
+  @Test
+  void testScriptSelectsEachTest() throws IOException {
+    for (Path source : listSources("test")) {
+      if (TEST_ANNOTATION.matcher(Files.readString(source)).find()) {
+        assertThat(source.toString())
+            .matches(
+                "\\.\\./(\\w+)(-tests)?/src/test/java/io/loglake/\\1/.*(Test|Benchmark)\\.java");
+      }
+    }
   }
 
   @Test
