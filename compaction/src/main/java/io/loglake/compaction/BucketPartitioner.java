@@ -30,6 +30,9 @@ final class BucketPartitioner {
    * file at each depth.
    */
   static List<List<BucketRange>> partitionBuckets(List<DataFile> files, long targetFileBytes) {
+    if (files.stream().mapToLong(DataFile::sizeBytes).sum() <= targetFileBytes) {
+      return List.of(List.of(BucketRange.ALL));
+    }
     BucketPartitioner partitioner = new BucketPartitioner(targetFileBytes);
     partitioner.estimateSizes(files);
     partitioner.splitNode(BucketRange.ALL);
@@ -57,13 +60,11 @@ final class BucketPartitioner {
       slopeChanges[file.buckets().start()] += bytesPerBucket;
       slopeChanges[file.buckets().end()] -= bytesPerBucket;
     }
-    boolean needsSeveralFiles =
-        files.stream().mapToLong(DataFile::sizeBytes).sum() > targetFileBytes;
     double slope = 0;
     for (int bucket = 0; bucket < Buckets.BUCKET_COUNT; bucket++) {
       slope += slopeChanges[bucket];
       double bytes = bucketBytes[bucket] + slope;
-      if (needsSeveralFiles && bytes >= targetFileBytes / 2.0) {
+      if (bytes >= targetFileBytes / 2.0) {
         hotBuckets.add(bucket);
         parts.add(List.of(new BucketRange(bucket, bucket + 1)));
         bytes = 0;

@@ -106,12 +106,8 @@ final class CompactionJob {
   }
 
   private List<MergeTask> createMergeTasks() {
-    // Splitting a small job by time would only make small files; level-1 files are already split.
-    boolean separatesOutliers =
-        plan.outputLevel() == 1
-            && plan.inputs().stream().mapToLong(DataFile::sizeBytes).sum() > targetFileBytes / 3;
     TimeRange mainTimes =
-        separatesOutliers
+        plan.separatesOutliers(targetFileBytes)
             ? TimeSampler.estimateMainTimes(store, schema, plan.inputs())
             : TimeRange.ALL;
     List<List<BucketRange>> parts =

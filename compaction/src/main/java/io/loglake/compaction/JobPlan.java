@@ -34,6 +34,12 @@ record JobPlan(
     return outputLevel < CompactionPolicy.FINAL_LEVEL;
   }
 
+  /** Splitting a small job by time would only make small files; level-1 files are already split. */
+  boolean separatesOutliers(long targetFileBytes) {
+    return outputLevel == 1
+        && inputs.stream().mapToLong(DataFile::sizeBytes).sum() > targetFileBytes / 3;
+  }
+
   long estimateTaskCount(long targetFileBytes) {
     return Math.ceilDiv(inputs.stream().mapToLong(DataFile::sizeBytes).sum(), targetFileBytes);
   }

@@ -57,6 +57,11 @@ final class TimeSampler {
                         .mapToLong(row -> times.isNull(row) ? Long.MIN_VALUE : times.values()[row]))
             .sorted()
             .toArray();
+    return computeMainTimes(sample);
+  }
+
+  /** {@code sample} is in ascending order. */
+  static TimeRange computeMainTimes(long[] sample) {
     int tailCount = (int) (sample.length * TAIL_SHARE);
     double low = (double) sample[tailCount];
     double high = (double) sample[sample.length - 1 - tailCount];
