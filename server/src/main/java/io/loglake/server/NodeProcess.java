@@ -11,9 +11,11 @@ import io.loglake.server.config.Logging;
 import io.loglake.server.config.ServerSettings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,12 +29,15 @@ public final class NodeProcess {
   private NodeProcess() {}
 
   /**
-   * The entry point of a local cluster's nodes. The arguments are a role and a configuration file.
+   * The entry point of a local cluster's nodes. The arguments are a comma-separated list of roles
+   * and a configuration file.
    */
   public static void main(String[] arguments) {
     try {
       run(
-          Set.of(Role.valueOf(arguments[0])),
+          Arrays.stream(arguments[0].split(","))
+              .map(Role::valueOf)
+              .collect(Collectors.toUnmodifiableSet()),
           Configuration.load(Path.of(arguments[1]), System.getenv(), Map.of()));
     } catch (RuntimeException | LinkageError failure) {
       System.err.println(FAILURE_PREFIX + LogLakeException.from(failure).getMessage());

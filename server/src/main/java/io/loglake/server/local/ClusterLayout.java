@@ -1,5 +1,6 @@
 package io.loglake.server.local;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -36,8 +38,17 @@ record ClusterLayout(
     KAFKA_CONTROLLER
   }
 
-  /** One process. */
-  record LocalNode(String id, Role role, String host, int firstPort) {
+  /** One process. With {@code addsBlobRole}, it has that role besides {@code role}. */
+  record LocalNode(
+      String id,
+      Role role,
+      String host,
+      int firstPort,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean addsBlobRole) {
+    Set<Role> getRoles() {
+      return addsBlobRole ? Set.of(role, Role.BLOB) : Set.of(role);
+    }
+
     int getPort(Listener listener) {
       return firstPort + listener.ordinal();
     }
@@ -65,6 +76,7 @@ record ClusterLayout(
     requireValid(
         counts.getOrDefault(Role.CATALOG, 0) > 0
             && (counts.getOrDefault(Role.BLOB, 0) > 0
+                || customizer.addsBlobRole()
                 || S3ObjectStore.isConfigured(new Settings(options.settings()))),
         "A cluster needs at least one catalog node, and one blob node or the setting s3.bucket");
     return new ClusterLayout(
@@ -110,7 +122,13 @@ record ClusterLayout(
                 .filter(port -> allNodes.stream().noneMatch(node -> node.firstPort() == port))
                 .findFirst()
                 .orElseThrow();
-        allNodes.add(new LocalNode(id, role, customizer.getHost(id), firstPort));
+        allNodes.add(
+            new LocalNode(
+                id,
+                role,
+                customizer.getHost(id),
+                firstPort,
+                role == Role.QUERY && customizer.addsBlobRole()));
       }
     }
     return new ClusterLayout(

@@ -21,6 +21,11 @@ public interface LaunchCustomizer {
     return "127.0.0.1";
   }
 
+  /** Returns whether new query nodes also have the blob role. */
+  default boolean addsBlobRole() {
+    return false;
+  }
+
   /** Returns settings that override the cluster's for this launch. */
   default Map<String, String> getSettings(String nodeId) {
     return Map.of();

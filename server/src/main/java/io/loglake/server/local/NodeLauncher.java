@@ -1,5 +1,6 @@
 package io.loglake.server.local;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
 import io.loglake.core.config.NodeSettings;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The process and files of one node of a local cluster. */
@@ -95,7 +95,7 @@ final class NodeLauncher {
     List<String> command = new ArrayList<>(List.of("setsid"));
     command.addAll(customizer.getCommandPrefix(node.id()));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(ResourcePlan.create(Set.of(node.role()), settings).getJvmOptions());
+    command.addAll(ResourcePlan.create(node.getRoles(), settings).getJvmOptions());
     Splitter.on(' ')
         .omitEmptyStrings()
         .split(System.getenv().getOrDefault("LOGLAKE_JAVA_OPTS", ""))
@@ -103,7 +103,9 @@ final class NodeLauncher {
     command.addAll(customizer.getJvmOptions(node.id()));
     command.addAll(
         List.of(
-            NodeProcess.class.getName(), node.role().name(), getRunFile(".properties").toString()));
+            NodeProcess.class.getName(),
+            Joiner.on(',').join(node.getRoles()),
+            getRunFile(".properties").toString()));
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .directory(directory.toFile())
