@@ -19,9 +19,8 @@ Grouping by the equality key would show `1.5` for `1.50`. `json` stays refused, 
 
 ## Differences that remain
 
-- A cancel request on an idle connection ends the cursor that was read last (`57014` at the next FETCH). PostgreSQL ignores it.
-- A cursor WITH HOLD is not evaluated at COMMIT, so its error does not undo the transaction. One declared after a savepoint still returns rows that were rolled back.
 - A function or LATERAL subquery in USING can read the target table.
-- After JDBC closes a partly read FETCH result (a fetch size below its count), the next FETCH of that cursor is refused.
+
+[Cursors](../design/cursor-lifetimes.md) had four more differences.
 
 Not tried: TLS, `/metrics` off loopback, and a held cursor that outlives `catalog.snapshot_retention`.

@@ -114,14 +114,20 @@ final class CommandExecutor {
 
       case Command.Savepoint savepoint -> {
         transaction.createSavepoint(savepoint.name());
+        protocolObjects.ifPresent(
+            objects -> objects.setSavepointDepth(transaction.getSavepointDepth()));
         yield "SAVEPOINT";
       }
       case Command.ReleaseSavepoint release -> {
         transaction.releaseSavepoint(release.name());
+        protocolObjects.ifPresent(
+            objects -> objects.setSavepointDepth(transaction.getSavepointDepth()));
         yield "RELEASE";
       }
       case Command.RollbackToSavepoint rollback -> {
         transaction.rollBackToSavepoint(rollback.name());
+        protocolObjects.ifPresent(
+            objects -> objects.rollBackToSavepoint(transaction.getSavepointDepth()));
         yield "ROLLBACK";
       }
       case Command.DiscardAll _ -> {

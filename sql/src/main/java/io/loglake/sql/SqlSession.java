@@ -86,6 +86,12 @@ public interface SqlSession extends AutoCloseable {
 
     /** Closes the cursors that do not outlive COMMIT or ROLLBACK. */
     void endTransaction(boolean isCommitted);
+
+    /** Records the number of open savepoints after SAVEPOINT or RELEASE. */
+    void setSavepointDepth(long depth);
+
+    /** Closes the cursors that were opened since savepoint number {@code depth}, counted from 1. */
+    void rollBackToSavepoint(long depth);
   }
 
   /** A prepared statement, which may be executed many times. */

@@ -316,6 +316,10 @@ final class Transaction {
     }
   }
 
+  long getSavepointDepth() {
+    return savepoints.stream().mapToLong(Savepoint::repeatCount).sum();
+  }
+
   void createSavepoint(String name) {
     checkInBlock();
     checkNotFailed();

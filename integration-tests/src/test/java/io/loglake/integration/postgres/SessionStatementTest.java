@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.integration.TestCluster;
 import io.loglake.server.local.SqlConnections;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -55,6 +56,10 @@ final class SessionStatementTest {
         "DECLARE h CURSOR WITH HOLD FOR SELECT 1|SELECT 1 / 0|FETCH h|CLOSE ALL|FETCH h",
         "DECLARE h CURSOR WITH HOLD FOR SELECT 1; SELECT 1 / 0|FETCH h",
         "BEGIN|DECLARE c CURSOR FOR VALUES (1), (2)|FETCH c|SAVEPOINT s|SELECT 1 / 0|ROLLBACK TO s|FETCH c|FETCH c",
+        "BEGIN|SAVEPOINT s|DECLARE c CURSOR FOR SELECT 1|ROLLBACK TO s|FETCH c",
+        "BEGIN|SAVEPOINT s|DECLARE c CURSOR FOR VALUES (1), (2)|SAVEPOINT s|ROLLBACK TO s|FETCH c|RELEASE s|ROLLBACK TO s|FETCH c",
+        "BEGIN|SAVEPOINT a|SAVEPOINT b|DECLARE c CURSOR FOR VALUES (1), (2)|RELEASE b|SAVEPOINT b|ROLLBACK TO b|FETCH c|ROLLBACK TO a|FETCH c",
+        "BEGIN|SAVEPOINT s|DECLARE h CURSOR WITH HOLD FOR SELECT 1|COMMIT AND CHAIN|DECLARE c CURSOR FOR SELECT 2|SAVEPOINT s|ROLLBACK TO s|FETCH h|FETCH c",
         "DEALLOCATE missing|CLOSE missing|CLOSE ALL|UNLISTEN *|DISCARD PLANS|DISCARD everything|BEGIN|DISCARD ALL"
       })
   void behavesAsPostgresInBothProtocols(String script) throws SQLException {
@@ -200,6 +205,69 @@ final class SessionStatementTest {
       connection.rollback(savepoint);
       assertThat(TestCluster.readRows(rows)).hasSize(100);
     }
+  }
+
+  @Test
+  void returnsNoRowsThatASavepointRolledBack() throws SQLException {
+    cluster.execute("CREATE TABLE rolled_back_rows AS SELECT 0 AS id");
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      var savepoint = connection.setSavepoint();
+      statement.execute("INSERT INTO rolled_back_rows VALUES (1), (2)");
+      statement.execute("DECLARE h CURSOR WITH HOLD FOR TABLE rolled_back_rows");
+      statement.setFetchSize(1);
+      ResultSet rows = statement.executeQuery("TABLE rolled_back_rows");
+
+      connection.rollback(savepoint);
+
+      assertThatThrownBy(() -> TestCluster.readRows(rows)).hasMessageContaining("does not exist");
+      connection.rollback(savepoint);
+      connection.commit();
+      assertThat(executeStatement(connection, "FETCH ALL h").sqlState()).isEqualTo("34000");
+    }
+  }
+
+  @Test
+  void ignoresCancelRequestBetweenFetchStatements() throws SQLException {
+    try (Connection connection = cluster.connect()) {
+      executeStatement(
+          connection, "DECLARE c CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 100000)");
+      assertThat(executeStatement(connection, "FETCH c")).hasToString("[[1]]");
+
+      connection.unwrap(PGConnection.class).cancelQuery();
+
+      assertThat(executeStatement(connection, "FETCH ALL c").rows()).hasSize(99_999);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, [[3]]", "10, [[11]]", "9000, [[9001]]", "ALL, []"})
+  void continuesAfterAllRowsOfAPartlyReadFetch(String rowCount, String expectedRows)
+      throws SQLException {
+    try (PostgresComparison comparison = PostgresComparison.open()) {
+      for (Connection connection : List.of(comparison.postgres(), comparison.logLake())) {
+        connection.setAutoCommit(false);
+        try (Statement statement = connection.createStatement()) {
+          statement.execute("DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 10000)");
+          statement.setFetchSize(2);
+          assertThat(statement.executeQuery("FETCH %s c".formatted(rowCount)).next()).isTrue();
+        }
+
+        assertThat(executeStatement(connection, "FETCH c")).hasToString(expectedRows);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure("CU1")
+  void failsCommitWhoseHeldCursorFails() throws SQLException {
+    PostgresComparison.assertSameScriptResults(
+        """
+        BEGIN
+        DECLARE h CURSOR WITH HOLD FOR SELECT 1 / (n - 9000) FROM generate_series(1, 9000) AS n
+        COMMIT
+        """);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.loglake.server.postgres;
 
+import com.google.common.math.LongMath;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.Batch;
@@ -32,6 +33,9 @@ final class Portal implements AutoCloseable {
   private boolean isClosed;
   private boolean isExhausted;
   private boolean isFetchIncomplete;
+
+  /** The unread rows of closed FETCH results, which the next FETCH skips. */
+  private long skippedRowCount;
 
   Portal(
       PreparedQuery query,
@@ -132,30 +136,48 @@ final class Portal implements AutoCloseable {
     return result;
   }
 
-  /** Returns a stream that consumes up to {@code maxRowCount} rows of this portal. */
+  /**
+   * Returns a stream that consumes up to {@code maxRowCount} rows of this portal. As in PostgreSQL,
+   * it consumes them even if it is closed early.
+   */
   BatchStream fetchRows(long maxRowCount) {
     isFetchIncomplete = true;
     startQuery();
     return new BatchStream() {
       private long remainingCount = maxRowCount;
+      private boolean isComplete;
 
       @Override
       public @Nullable Batch readBatch() {
         while (remainingCount > 0 && !isClosed) {
-          if (batch != null && position < batch.rowCount()) {
+          if (batch == null || position == batch.rowCount()) {
+            readNextBatch();
+          } else if (skippedRowCount > 0) {
+            int rowCount = (int) Math.min(skippedRowCount, batch.rowCount() - position);
+            skippedRowCount -= rowCount;
+            position += rowCount;
+          } else {
             int rowCount = (int) Math.min(remainingCount, batch.rowCount() - position);
             remainingCount -= rowCount;
             position += rowCount;
             return Batches.slice(batch, position - rowCount, rowCount);
           }
-          readNextBatch();
         }
         if (remainingCount > 0 && !isExhausted) {
           throw new LogLakeException(
               ErrorCode.UNDEFINED_CURSOR, "the cursor was closed during FETCH");
         }
-        isFetchIncomplete = false;
+        close();
         return null;
+      }
+
+      @Override
+      public void close() {
+        if (!isComplete) {
+          isComplete = true;
+          isFetchIncomplete = false;
+          skippedRowCount = LongMath.saturatedAdd(skippedRowCount, remainingCount);
+        }
       }
     };
   }

@@ -29,6 +29,8 @@ final class PortalRegistry {
    */
   private long activePlanningBytes;
 
+  private long savepointDepth;
+
   /** What a portal survives. */
   private enum Lifetime {
     /** From a Bind message: ends with its result, its failure or the transaction. */
@@ -40,7 +42,8 @@ final class PortalRegistry {
     SESSION
   }
 
-  private record Entry(Portal portal, Lifetime lifetime) {}
+  /** {@code savepointDepth} counts the open savepoints that are older than the portal. */
+  private record Entry(Portal portal, Lifetime lifetime, long savepointDepth) {}
 
   /** {@code releaseExecutor} frees a cursor whose query has failed. */
   PortalRegistry(SqlSession session, Executor releaseExecutor) {
@@ -56,13 +59,18 @@ final class PortalRegistry {
     return entries.isEmpty();
   }
 
+  /** Returns whether a portal from a Bind message is open. */
+  boolean hasBoundPortal() {
+    return entries.values().stream().anyMatch(entry -> entry.lifetime() == Lifetime.RESULT);
+  }
+
   long measurePlanningBytes() {
     return entries.values().stream().mapToLong(entry -> entry.portal().getPlanningBytes()).sum();
   }
 
   void addPortal(String name, Portal portal) {
     checkNewName(name);
-    entries.put(name, new Entry(portal, Lifetime.RESULT));
+    entries.put(name, new Entry(portal, Lifetime.RESULT, savepointDepth));
   }
 
   Portal getPortal(String name) {
@@ -98,9 +106,24 @@ final class PortalRegistry {
     entries.replaceAll(
         (_, entry) ->
             isCommitted && entry.lifetime() == Lifetime.SESSION_IF_COMMITTED
-                ? new Entry(entry.portal(), Lifetime.SESSION)
+                ? new Entry(entry.portal(), Lifetime.SESSION, 0)
                 : entry);
     closeMatching((_, entry) -> entry.lifetime() != Lifetime.SESSION);
+    savepointDepth = 0;
+  }
+
+  /** The portals of a released savepoint pass to the enclosing one. */
+  void setSavepointDepth(long depth) {
+    savepointDepth = depth;
+    entries.replaceAll(
+        (_, entry) ->
+            new Entry(entry.portal(), entry.lifetime(), Math.min(entry.savepointDepth(), depth)));
+  }
+
+  /** Closes the portals that could return rolled-back rows. */
+  void rollBackToSavepoint(long depth) {
+    savepointDepth = depth;
+    closeMatching((_, entry) -> entry.savepointDepth() >= depth);
   }
 
   /**
@@ -133,7 +156,13 @@ final class PortalRegistry {
 
   void executePortal(Portal portal, BackendWriter writer, int maxRowCount) {
     activePlanningBytes = portal.getPlanningBytes();
-    portal.sendRows(writer, maxRowCount);
+    try {
+      portal.sendRows(writer, maxRowCount);
+    } catch (RuntimeException failure) {
+      // Precedes the close of a failed FETCH, which would move its cursor past the unsent rows.
+      recordFailure();
+      throw failure;
+    }
   }
 
   private void declareCursor(
@@ -156,7 +185,9 @@ final class PortalRegistry {
     entries.put(
         declare.name(),
         new Entry(
-            portal, declare.isHoldable() ? Lifetime.SESSION_IF_COMMITTED : Lifetime.TRANSACTION));
+            portal,
+            declare.isHoldable() ? Lifetime.SESSION_IF_COMMITTED : Lifetime.TRANSACTION,
+            savepointDepth));
   }
 
   /** Executing {@code statement} only authorizes the user. */

@@ -35,6 +35,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   private boolean isInRequest;
   private boolean isIdle;
   private volatile boolean isAbandoned;
+  private volatile boolean isCancelable;
   private int positionOffset;
 
   /** {@code connectionExecutor} runs tasks between messages. */
@@ -53,14 +54,17 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     return isIdle && portals.isEmpty();
   }
 
+  /** Has no effect between statements, so that a late cancel request ends no cursor. */
   void cancelStatement() {
-    session.cancelStatement();
+    if (isCancelable) {
+      session.cancelStatement();
+    }
   }
 
   /** Cancels the statement and sends no further reply, so that the client sees the fatal error. */
   void abandonRequests() {
     isAbandoned = true;
-    cancelStatement();
+    session.cancelStatement();
   }
 
   /** Precedes every wait for the client, so that no authorization or snapshot outlasts one. */
@@ -125,6 +129,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     if (!isInRequest) {
       isInRequest = true;
       session.beginRequest();
+      isCancelable = true;
     }
     if (isAbandoned || (isSkippingUntilSync && type != 'S')) {
       return;
@@ -176,6 +181,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
       portals.endTransaction(true);
     }
     portals.removeCompleted();
+    isCancelable = portals.hasBoundPortal();
     resizeMemory(0);
     session
         .getReportedParameters()
@@ -268,6 +274,16 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   @Override
   public void endTransaction(boolean isCommitted) {
     portals.endTransaction(isCommitted);
+  }
+
+  @Override
+  public void setSavepointDepth(long depth) {
+    portals.setSavepointDepth(depth);
+  }
+
+  @Override
+  public void rollBackToSavepoint(long depth) {
+    portals.rollBackToSavepoint(depth);
   }
 
   private SqlSession.Statement prepareStatement(
