@@ -87,3 +87,24 @@ file is unavailable. A handoff counter on the disk and in the catalog is exact o
 **Not tried.** A starting node knows only the last commit: if that added no file and no backup followed the disk copies, the first find remains
 possible. Manifests of a large store at a cold start. A cold start with three dead nodes, where an unavailable manifest or newest object keeps every disk
 from admission. A further outage after all nodes lost a file, when none counts as having the markers. S3 was only read, and run with the existing scripts.
+
+## Every start checks every path (the rest of K3 and N174)
+
+Three tests failed with "the share and the newest files": `rolledBackDisksAreNotAdmittedBeforeTheTargetsOfANewerObjectStart` (K3, when the last
+commit added no file), `rolledBackDiskWaitsForTheOtherHolderOfAHandoffReplica` and `rolledBackDiskCopiesAHandoffReplicaFromItsLastHolder` (N174).
+Every disk now checks all paths of the latest snapshot, and `listNewestPaths` is deleted.
+
+The earlier objection, nodes times files lookups, was a wrong guess. In a cold start each node sends and answers three lookups per file, whatever
+the number of nodes, and it already read all manifests and ranked all nodes for every path.
+
+| Option | Why not |
+|---|---|
+| The files of the highest upload epoch, or the newest paths in the catalog's image | Still a sample: a dropped table removes it, and N174 stays. |
+| Admit a disk once no peer reports an unavailable file of its share | Nobody checks a file whose three targets have not started yet. |
+| Copy every under-replicated file, as a pending disk does | The second node of a cold start would copy all of the first. Outside its share, an unreachable target counts as a holder. |
+
+**Cost in availability.** A node that *starts* while any file is unavailable is not ready, and after a cold start with three dead nodes ingest waits
+for one of them or for the override. That state cannot be told from K3. Running nodes are not affected. A lookup response names the paths whose loss
+its disk has accepted, so nodes that did not need the override under the old rule do not need it after an upgrade.
+
+**No fix.** Disk copies that hold every file of the catalog are valid disks. Returning to the originals later is then a rollback of all disks.

@@ -41,6 +41,7 @@ public final class BlobDisk {
   private final Settings settings;
   private final String previousNodeId;
   private volatile DiskState state;
+  private volatile Set<String> lostPaths;
   private boolean isSaved = true;
   private volatile boolean wasEverSaved;
 
@@ -53,6 +54,10 @@ public final class BlobDisk {
     // The file is among the replicas, so that it cannot outlive them.
     stateFile = store.getObjectDirectory().resolve(".disk-state");
     lostPathsFile = stateFile.resolveSibling(".lost-objects");
+    lostPaths =
+        Files.exists(lostPathsFile)
+            ? Set.copyOf(Files.readAllLines(lostPathsFile, StandardCharsets.ISO_8859_1))
+            : Set.of();
     settings = context.settings();
     state = readState(context.nodeId());
     previousNodeId = state.nodeId();
@@ -171,15 +176,14 @@ public final class BlobDisk {
   }
 
   /** Returns the objects that {@code blob.accept_data_loss} has declared lost. */
-  Set<String> readLostPaths() throws IOException {
-    return Files.exists(lostPathsFile)
-        ? Set.copyOf(Files.readAllLines(lostPathsFile, StandardCharsets.ISO_8859_1))
-        : Set.of();
+  Set<String> getLostPaths() {
+    return lostPaths;
   }
 
   /** Needs no atomic write: a damaged line only makes the node wait for that object again. */
   void writeLostPaths(Set<String> paths) throws IOException {
     ReplicaStore.forceFile(Files.write(lostPathsFile, paths));
+    lostPaths = Set.copyOf(paths);
   }
 
   private void updateState(DiskState updated) {

@@ -91,9 +91,19 @@ final class BlobProtocol {
     @Nullable String nodeId();
   }
 
-  /** {@code reservedBytes} is the part of {@code availableBytes} that handoff copies leave free. */
+  /**
+   * The states of the requested replicas, and facts about their disk.
+   *
+   * @param reservedBytes the part of {@code availableBytes} that handoff copies leave free
+   * @param lostPaths the requested paths whose loss the disk has accepted; null from an earlier
+   *     version
+   */
   record StatResponse(
-      List<ReplicaState> states, long availableBytes, long reservedBytes, @Nullable String nodeId)
+      List<ReplicaState> states,
+      long availableBytes,
+      long reservedBytes,
+      @Nullable String nodeId,
+      @Nullable List<String> lostPaths)
       implements NodeResponse {}
 
   record ObjectList(List<ObjectInfo> objects, @Nullable DiskState disk) implements NodeResponse {

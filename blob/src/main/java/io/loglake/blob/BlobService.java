@@ -372,7 +372,8 @@ public final class BlobService implements AutoCloseable {
             states,
             store.hasRecentWriteError() ? -1 : store.getAvailableBytes(),
             store.getReserveBytes(),
-            disk.getState().nodeId()));
+            disk.getState().nodeId(),
+            request.paths().stream().filter(disk.getLostPaths()::contains).toList()));
   }
 
   private CompletableFuture<byte[]> handleWrite(byte[] bytes, boolean isReplacement) {

@@ -59,15 +59,12 @@ final class DiskAdmission {
     return catalog.findProperty(diskKey);
   }
 
-  /**
-   * Returns what the disk lacks, except the objects whose loss was accepted. A pending disk answers
-   * for every object, because the disk that it replaces may have held any by handoff.
-   */
+  /** Returns what the disk lacks, except the objects whose loss was accepted. */
   MissingReplicas findMissingReplicas(boolean isPending) throws IOException {
     MissingReplicas missing =
-        new MissingReplicas.Finder(disk, placement, client).findMissingReplicas(catalog, isPending);
+        new MissingReplicas.Finder(disk, placement, client, isPending).findMissingReplicas(catalog);
     recordStart();
-    Set<String> lostPaths = disk.readLostPaths();
+    Set<String> lostPaths = disk.getLostPaths();
     Set<String> unavailablePaths = Sets.difference(missing.unavailablePaths(), lostPaths);
     if (acceptsDataLoss && !unavailablePaths.isEmpty()) {
       disk.writeLostPaths(Sets.union(lostPaths, unavailablePaths));

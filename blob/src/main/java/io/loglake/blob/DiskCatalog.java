@@ -17,9 +17,6 @@ public interface DiskCatalog {
   /** As {@link #visitRequiredPaths}, for the objects that only earlier snapshots use. */
   Set<String> visitReplacedPaths(Consumer<String> visitor);
 
-  /** Returns a few of the objects that were written last, which an old copy of the store lacks. */
-  Set<String> listNewestPaths();
-
   Optional<String> findProperty(String key);
 
   /** Deletes the property if {@code value} is null. Returns false if it cannot be changed now. */

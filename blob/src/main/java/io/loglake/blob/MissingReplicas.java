@@ -13,7 +13,8 @@ import java.util.TreeSet;
  * The objects that the catalog needs, one disk lacks and too few live nodes hold.
  *
  * @param underReplicatedPaths those with fewer replicas than {@code blob.min_replicas}, but one
- * @param unavailablePaths those without a live, intact replica
+ * @param unavailablePaths those without a live, intact replica, unless a live node has accepted
+ *     their loss
  * @param requiredCount the number of objects that the catalog needs, missing or not
  */
 record MissingReplicas(
@@ -23,38 +24,32 @@ record MissingReplicas(
     private final BlobDisk disk;
     private final Placement placement;
     private final ReplicaCensus census;
+    private final boolean isPending;
     private final List<String> batch = new ArrayList<>();
     private final List<String> underReplicatedPaths = new ArrayList<>();
     private final Set<String> unavailablePaths = new TreeSet<>();
     private long requiredCount;
 
-    Finder(BlobDisk disk, Placement placement, RpcClient client) {
+    Finder(BlobDisk disk, Placement placement, RpcClient client, boolean isPending) {
+      this.isPending = isPending;
       this.disk = disk;
       this.placement = placement.createSnapshot();
       census = new ReplicaCensus(this.placement, client);
     }
 
-    /**
-     * Without {@code checksAllPaths}, it checks those for which the disk's node is a target, and
-     * the newest: its share can be complete although all disks are rolled back.
-     */
-    MissingReplicas findMissingReplicas(DiskCatalog catalog, boolean checksAllPaths) {
-      String nodeId = disk.getState().nodeId();
-      Set<String> newestPaths = catalog.listNewestPaths();
+    /** Checks every path: the disk's share can be complete although all disks are rolled back. */
+    MissingReplicas findMissingReplicas(DiskCatalog catalog) {
       unavailablePaths.addAll(
           catalog.visitRequiredPaths(
               path -> {
                 requiredCount++;
-                if (checksAllPaths
-                    || newestPaths.contains(path)
-                    || placement.isPrimaryTarget(path, nodeId)) {
-                  addIfMissing(path);
-                }
+                addIfMissing(path);
               }));
       checkBatch();
-      if (checksAllPaths) {
+      if (isPending) {
         checkReplacedPaths(catalog);
       }
+      unavailablePaths.removeAll(census.getLostPaths());
       return new MissingReplicas(underReplicatedPaths, unavailablePaths, requiredCount);
     }
 
@@ -85,11 +80,27 @@ record MissingReplicas(
       for (String path : batch) {
         if (!holders.containsKey(path)) {
           unavailablePaths.add(path);
-        } else if (holders.get(path).size() < minCount) {
+        } else if (holders.get(path).size() < minCount
+            && needsCopy(path, holders.get(path).size())) {
           underReplicatedPaths.add(path);
         }
       }
       batch.clear();
+    }
+
+    /**
+     * Outside the share of a disk that is not pending, an unreachable target counts as a holder.
+     * Otherwise the first nodes of a cold start would copy each other's objects.
+     */
+    private boolean needsCopy(String path, int holderCount) {
+      if (isPending || placement.isPrimaryTarget(path, disk.getState().nodeId())) {
+        return true;
+      }
+      long unreachableCount =
+          placement.selectNodes(path, Placement.REPLICA_COUNT, _ -> true).stream()
+              .filter(census::isUnreachable)
+              .count();
+      return holderCount + unreachableCount < placement.getMinReplicaCount();
     }
   }
 }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -26,6 +27,7 @@ final class ReplicaCensus {
   private final Placement placement;
   private final RpcClient client;
   private final Set<NodeInfo> silentNodes = new HashSet<>();
+  private final Set<String> lostPaths = new HashSet<>();
 
   ReplicaCensus(Placement placement, RpcClient client) {
     this.placement = placement.createSnapshot();
@@ -47,9 +49,18 @@ final class ReplicaCensus {
     return holders;
   }
 
-  /** Returns whether a node is down, or has failed to answer this census. */
+  /** Returns the requested paths whose loss an answering node has accepted. */
+  Set<String> getLostPaths() {
+    return lostPaths;
+  }
+
+  /** Returns whether {@code node} is down, or has failed to answer this census. */
+  boolean isUnreachable(NodeInfo node) {
+    return node.state() == NodeInfo.State.DOWN || silentNodes.contains(node);
+  }
+
   boolean hasUnreachableNode() {
-    return !silentNodes.isEmpty() || placement.getLiveNodes().size() < placement.getNodes().size();
+    return placement.getNodes().stream().anyMatch(this::isUnreachable);
   }
 
   private void addHolders(
@@ -58,9 +69,7 @@ final class ReplicaCensus {
       SetMultimap<String, NodeInfo> holders) {
     ListMultimap<NodeInfo, String> pathsByNode = ArrayListMultimap.create();
     paths.forEach(path -> nodeSelector.apply(path).forEach(node -> pathsByNode.put(node, path)));
-    pathsByNode
-        .keySet()
-        .removeIf(node -> node.state() == NodeInfo.State.DOWN || silentNodes.contains(node));
+    pathsByNode.keySet().removeIf(this::isUnreachable);
     Map<String, StatResponse> responses = fetchStates(pathsByNode);
     for (NodeInfo node : pathsByNode.keySet()) {
       StatResponse response = responses.get(node.nodeId());
@@ -68,6 +77,7 @@ final class ReplicaCensus {
         silentNodes.add(node);
         continue;
       }
+      lostPaths.addAll(Objects.requireNonNullElse(response.lostPaths(), List.of()));
       List<String> nodePaths = pathsByNode.get(node);
       for (int index = 0; index < nodePaths.size(); index++) {
         switch (response.states().get(index)) {

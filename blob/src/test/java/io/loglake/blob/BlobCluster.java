@@ -123,7 +123,6 @@ final class BlobCluster implements AutoCloseable {
   void commitObject(String path) {
     Futures.await(store.writeObject(path, new byte[10_000]));
     catalog.requiredPaths.add(path);
-    catalog.newestPaths = Set.of(path);
   }
 
   void emptyCatalog() {

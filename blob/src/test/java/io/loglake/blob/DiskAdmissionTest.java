@@ -9,7 +9,6 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -129,6 +128,49 @@ class DiskAdmissionTest {
   }
 
   @Test
+  void rolledBackDisksAreNotAdmittedBeforeTheTargetsOfANewerObjectStart() {
+    cluster.settings.put("blob.repair_delay", "1h");
+    startWithObject(5);
+    int[] ranking = cluster.rankNodes("a");
+    cluster.stopNodes(ranking);
+
+    for (int index : List.of(ranking[3], ranking[4])) {
+      cluster.startNode(index);
+      BlobService service = cluster.getService(index);
+      waitUntil(
+          () -> service.findWaitReason().map(reason -> reason.contains("paths=[a]")).orElse(true));
+    }
+
+    assertThatThrownBy(() -> cluster.commitObject("b")).hasMessageContaining("No admitted");
+    cluster.startNode(ranking[0]);
+    cluster.waitUntilReady();
+    assertThat(cluster.listHolders("a"))
+        .as("a cold start copies nothing")
+        .containsExactly(ranking[0]);
+    cluster.commitObject("b");
+  }
+
+  @Test
+  void restartedNodeDoesNotWaitForALossThatAPeerHasAccepted() throws Exception {
+    cluster.settings.put("blob.repair_delay", "1h");
+    startWithObject(4);
+    int[] ranking = cluster.rankNodes("a");
+    cluster.stopNodes(ranking);
+    cluster.settings.put("blob.accept_data_loss", "true");
+    for (int rank = 0; rank < 3; rank++) {
+      Files.delete(cluster.getReplicaFile(ranking[rank], "a"));
+      cluster.startNode(ranking[rank]);
+    }
+    cluster.waitUntilReady();
+    cluster.settings.remove("blob.accept_data_loss");
+
+    cluster.startNode(ranking[3]);
+
+    cluster.waitUntilReady();
+    assertThat(cluster.getService(ranking[3]).isDiskAdmitted()).isTrue();
+  }
+
+  @Test
   void acceptsOnlyTheLossThatOneStartFinds() throws Exception {
     cluster.settings.put("blob.min_replicas", "1");
     startWithObject(1);
@@ -192,7 +234,6 @@ class DiskAdmissionTest {
   }
 
   @Test
-  @ExpectedFailure("N174")
   void rolledBackDiskWaitsForTheOtherHolderOfAHandoffReplica() throws Exception {
     cluster.settings.put("blob.repair_delay", "1h");
     startWithObject(4);
@@ -208,6 +249,21 @@ class DiskAdmissionTest {
     waitUntil(
         () -> service.findWaitReason().map(reason -> reason.contains("paths=[b]")).orElse(true));
     assertThat(service.findWaitReason()).isPresent();
+  }
+
+  @Test
+  void rolledBackDiskCopiesAHandoffReplicaFromItsLastHolder() throws Exception {
+    cluster.settings.put("blob.repair_delay", "1h");
+    startWithObject(4);
+    int[] ranking = cluster.rankNodes("b");
+    commitWithHandoff("b", 2);
+    cluster.stopNodes(ranking[3]);
+    Files.delete(cluster.getReplicaFile(ranking[3], "b"));
+
+    cluster.startNode(ranking[3]);
+
+    cluster.waitUntilReady();
+    assertThat(cluster.listHolders("b")).containsExactlyInAnyOrder(ranking[2], ranking[3]);
   }
 
   @Test

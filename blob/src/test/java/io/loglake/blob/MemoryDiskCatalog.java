@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class MemoryDiskCatalog implements DiskCatalog {
   final Set<String> requiredPaths = ConcurrentHashMap.newKeySet();
   final Set<String> replacedPaths = ConcurrentHashMap.newKeySet();
-  volatile Set<String> newestPaths = Set.of();
+
   final Map<String, String> properties = new ConcurrentHashMap<>();
 
   @Override
@@ -24,11 +24,6 @@ final class MemoryDiskCatalog implements DiskCatalog {
   public Set<String> visitReplacedPaths(Consumer<String> visitor) {
     replacedPaths.forEach(visitor);
     return Set.of();
-  }
-
-  @Override
-  public Set<String> listNewestPaths() {
-    return newestPaths;
   }
 
   @Override

@@ -22,11 +22,6 @@ record BlobDiskCatalog(CatalogClient catalog) implements DiskCatalog {
     return usesBlobNodes() ? RequiredObjects.visitReplacedPaths(catalog, visitor) : Set.of();
   }
 
-  @Override
-  public Set<String> listNewestPaths() {
-    return usesBlobNodes() ? RequiredObjects.listNewestPaths(catalog) : Set.of();
-  }
-
   /** The blob nodes of a cluster that stores its data in S3 hold nothing. */
   private boolean usesBlobNodes() {
     return catalog.getObjectStore() instanceof BlobObjectStore;

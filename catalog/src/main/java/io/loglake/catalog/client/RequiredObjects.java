@@ -2,20 +2,16 @@ package io.loglake.catalog.client;
 
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.backup.CatalogBackups;
-import io.loglake.catalog.state.SnapshotState;
 import io.loglake.catalog.state.TableState;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.table.DataFile;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Lists the objects that a query or a restore of a catalog can still need. */
 public final class RequiredObjects {
   private static final String REPLACED_FILES_NAME = "the file list of the retained snapshots";
-  private static final int MAX_NEWEST_FILE_COUNT = 8;
 
   private RequiredObjects() {}
 
@@ -51,30 +47,6 @@ public final class RequiredObjects {
       }
     }
     return unreadableNames;
-  }
-
-  /** Returns the newest backup, and some files of the last known commit that added any. */
-  public static Set<String> listNewestPaths(CatalogClient catalog) {
-    catalog.synchronizeReplica();
-    Set<String> paths =
-        new HashSet<>(listNewestFilePaths(catalog.getState().getHistory().snapshots()));
-    catalog.findBackupPath().ifPresent(paths::add);
-    return paths;
-  }
-
-  private static List<String> listNewestFilePaths(List<SnapshotState> snapshots) {
-    return snapshots.reversed().stream()
-        .flatMap(snapshot -> Stream.ofNullable(snapshot.commit()))
-        .map(
-            commit ->
-                commit.updates().stream()
-                    .flatMap(update -> update.addedFiles().stream())
-                    .limit(MAX_NEWEST_FILE_COUNT)
-                    .map(DataFile::path)
-                    .toList())
-        .filter(paths -> !paths.isEmpty())
-        .findFirst()
-        .orElse(List.of());
   }
 
   /**

@@ -11,12 +11,14 @@ import io.loglake.core.table.DataFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RequiredObjectsTest {
   @Test
-  void startingClientListsTheNewestBackupAndFile(@TempDir Path directory) throws IOException {
+  void startingClientVisitsTheNewestBackupAndAllFiles(@TempDir Path directory) throws IOException {
     try (var cluster = TestCluster.createWithShortTimeouts(directory, 1).startAll()) {
       CatalogClient writer = cluster.startClient("writer");
       long tableId = createTable(writer, "events");
@@ -32,9 +34,10 @@ class RequiredObjectsTest {
       CatalogClient startedClient = cluster.startClient("blob");
       startedClient.awaitReady(Duration.ofSeconds(30));
 
-      assertThat(RequiredObjects.listNewestPaths(startedClient))
-          .hasSize(2)
-          .contains(newestFile.path())
+      Set<String> paths = new HashSet<>();
+      assertThat(RequiredObjects.visitKnownPaths(startedClient, paths::add)).isEmpty();
+      assertThat(paths)
+          .contains(olderFile.path(), newestFile.path())
           .anyMatch(path -> path.startsWith(ObjectStore.CATALOG_PREFIX));
     }
   }
