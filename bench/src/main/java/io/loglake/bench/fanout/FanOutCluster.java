@@ -1,6 +1,6 @@
 package io.loglake.bench.fanout;
 
-import io.loglake.bench.ProfileTables;
+import io.loglake.bench.common.ProfileTables;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.Json;

@@ -1,6 +1,7 @@
 package io.loglake.bench.faults;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.bench.common.SqlClient;
 import io.loglake.bench.faults.Violation.Kind;
 import io.loglake.core.Futures;
 import io.loglake.server.auth.Secrets;
@@ -73,7 +74,7 @@ final class DdlWorkload implements AutoCloseable {
 
   private void runRound(String name) {
     String url = sqlUrls.get(random.nextInt(sqlUrls.size()));
-    try (var client = new SqlClient(url)) {
+    try (var client = FaultSql.createClient(url)) {
       changeUser(client, name);
       changeTable(client, name);
       completedRoundCount++;
@@ -92,14 +93,15 @@ final class DdlWorkload implements AutoCloseable {
         sqlUrls.stream()
             .map(url -> url.replaceFirst("//[^@]*@", "//%s:%s@".formatted(user, password)))
             .toList();
-    client.executeSql("CREATE USER %s PASSWORD '%s'".formatted(user, password), 0);
+    FaultSql.executeSql(client, "CREATE USER %s PASSWORD '%s'".formatted(user, password), 0);
     checkOutcome(userUrls, "SELECT current_user", user);
-    client.executeSql("DROP USER " + user, 0);
+    FaultSql.executeSql(client, "DROP USER " + user, 0);
     checkOutcome(userUrls, "SELECT current_user", "28P01");
   }
 
   private void changeTable(SqlClient client, String table) throws SQLException, ExecutionException {
-    client.executeSql(
+    FaultSql.executeSql(
+        client,
         "CREATE TABLE %s (event_time TIMESTAMPTZ(3), age VARCHAR) WITH (time_column = 'event_time', kafka_partitions = '1')"
             .formatted(table),
         0);
@@ -109,12 +111,12 @@ final class DdlWorkload implements AutoCloseable {
     waitForChange(client, selection, "", "old");
     sendRecord(table, Instant.now(), "new");
     waitForChange(client, selection, "old", "old,new");
-    client.executeSql("ALTER TABLE %s ADD COLUMN added BIGINT".formatted(table), 0);
+    FaultSql.executeSql(client, "ALTER TABLE %s ADD COLUMN added BIGINT".formatted(table), 0);
     checkOutcome(sqlUrls, "SELECT count(*), count(added) FROM " + table, "2|0");
-    client.executeSql("ALTER TABLE %s SET (retention = '7d')".formatted(table), 0);
+    FaultSql.executeSql(client, "ALTER TABLE %s SET (retention = '7d')".formatted(table), 0);
     waitForChange(client, selection, "old,new", "new");
     checkOutcome(sqlUrls, selection, "new");
-    client.executeSql("DROP TABLE " + table, 0);
+    FaultSql.executeSql(client, "DROP TABLE " + table, 0);
     checkOutcome(sqlUrls, selection, "42P01");
   }
 
@@ -132,7 +134,7 @@ final class DdlWorkload implements AutoCloseable {
     String actual = previous;
     while (actual.equals(previous) && System.nanoTime() - deadlineNanos < 0) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-      actual = String.join(",", client.executeSql(sql, 0));
+      actual = String.join(",", FaultSql.executeSql(client, sql, 0));
     }
     if (!actual.equals(expected)) {
       addViolation(
@@ -151,8 +153,8 @@ final class DdlWorkload implements AutoCloseable {
 
   /** Returns the joined rows or the SQLSTATE, or null if a fault kept the node from answering. */
   private static @Nullable String readOutcome(String url, String sql) {
-    try (var client = new SqlClient(url)) {
-      return String.join(",", client.executeSql(sql, 0));
+    try (var client = FaultSql.createClient(url)) {
+      return String.join(",", FaultSql.executeSql(client, sql, 0));
     } catch (SQLException exception) {
       String sqlState = String.valueOf(exception.getSQLState());
       return HistoryChecker.isFaultState(sqlState) ? null : sqlState;

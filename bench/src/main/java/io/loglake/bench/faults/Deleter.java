@@ -1,6 +1,7 @@
 package io.loglake.bench.faults;
 
 import com.google.common.base.Joiner;
+import io.loglake.bench.common.SqlClient;
 import io.loglake.bench.faults.History.Deletion;
 import io.loglake.bench.faults.History.Send;
 import java.sql.SQLException;
@@ -47,14 +48,15 @@ final class Deleter {
   }
 
   void createLogTable(SqlClient client) throws SQLException {
-    client.executeSql(
+    FaultSql.executeSql(
+        client,
         "CREATE TABLE %s (deletion_id BIGINT NOT NULL) WITH (source = 'none')"
             .formatted(getLogTableName(table)),
         0);
   }
 
   List<Long> readLogTable(SqlClient client) throws SQLException {
-    return client.executeSql("TABLE " + getLogTableName(table), 0).stream()
+    return FaultSql.executeSql(client, "TABLE " + getLogTableName(table), 0).stream()
         .map(Long::valueOf)
         .toList();
   }
@@ -82,7 +84,8 @@ final class Deleter {
     long deletionId = lastDeletionId.incrementAndGet();
     long startMicros = elapsedMicros.getAsLong();
     try {
-      client.executeSql(
+      FaultSql.executeSql(
+          client,
           "DELETE FROM %s WHERE event_id IN (%s); INSERT INTO %s VALUES (%d)"
               .formatted(table, Joiner.on(", ").join(ids), getLogTableName(table), deletionId),
           0);

@@ -3,11 +3,13 @@ package io.loglake.bench.faults;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.loglake.bench.common.Latencies;
 import io.loglake.bench.faults.History.Read;
 import io.loglake.bench.faults.History.Row;
 import io.loglake.bench.faults.History.Send;
 import io.loglake.bench.faults.Violation.Kind;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -114,8 +116,8 @@ final class HistoryChecker {
     history.faults().stream()
         .filter(fault -> fault.kind().keepsMajority())
         .forEach(fault -> checker.checkOutage(fault, successes));
-    double[] freshness = checker.measureFreshness(coverages);
-    if (coverages.isEmpty() || freshness.length == 0) {
+    Latencies freshness = Latencies.summarize(Arrays.stream(checker.measureFreshness(coverages)));
+    if (coverages.isEmpty() || freshness.count() == 0) {
       checker.addViolation(Kind.NO_RECOVERY, "No acknowledged record was ever read");
     }
     return new Report(
@@ -123,9 +125,9 @@ final class HistoryChecker {
         history.sends().stream().filter(send -> send.offset() >= 0).count(),
         successes.size(),
         errorCounts,
-        getQuantile(freshness, 0.5),
-        getQuantile(freshness, 0.99),
-        getQuantile(freshness, 1),
+        freshness.p50(),
+        freshness.p99(),
+        freshness.max(),
         List.copyOf(checker.violations));
   }
 
@@ -375,12 +377,6 @@ final class HistoryChecker {
 
   static long[] parseNumbers(String row) {
     return Splitter.on('|').splitToStream(row).mapToLong(Long::parseLong).toArray();
-  }
-
-  private static double getQuantile(double[] sortedValues, double quantile) {
-    return sortedValues.length == 0
-        ? 0
-        : sortedValues[(int) Math.ceil(quantile * sortedValues.length) - 1];
   }
 
   private void addViolation(Kind kind, String detail) {

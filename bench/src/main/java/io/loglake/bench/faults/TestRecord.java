@@ -78,7 +78,7 @@ record TestRecord(
     return Arrays.stream(values).map(String::valueOf).collect(Collectors.joining("|"));
   }
 
-  /** Returns the row as {@link SqlClient} reads all its columns. */
+  /** Returns the row as {@link FaultSql} reads all its columns. */
   String formatRow() {
     return joinValues(id, timeMillis, type, userId, campaignId, url, amount, slot);
   }

@@ -3,6 +3,7 @@ package io.loglake.bench.faults;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.bench.common.SqlClient;
 import io.loglake.bench.faults.History.Read;
 import io.loglake.bench.faults.History.Row;
 import io.loglake.bench.faults.History.Send;
@@ -72,8 +73,8 @@ final class Workload implements AutoCloseable {
     this.table = TABLE_PREFIX + Long.toString(generator.startMillis(), 36);
     this.sqlUrls = sqlUrls;
     this.deleter = new Deleter(table, generator, sends, this::getElapsedMicros);
-    try (var client = new SqlClient(sqlUrls.getFirst())) {
-      client.executeSql(TestRecord.getCreateTableSql(table), 0);
+    try (var client = FaultSql.createClient(sqlUrls.getFirst())) {
+      FaultSql.executeSql(client, TestRecord.getCreateTableSql(table), 0);
       deleter.createLogTable(client);
     }
     Map<String, Object> properties = new HashMap<>(kafkaProperties);
@@ -206,7 +207,7 @@ final class Workload implements AutoCloseable {
 
   private void runDeleter(int nodeIndex) throws SQLException {
     var random = new SplittableRandom(generator.seed() * 1000 - 1 - nodeIndex);
-    try (var client = new SqlClient(sqlUrls.get(nodeIndex))) {
+    try (var client = FaultSql.createClient(sqlUrls.get(nodeIndex))) {
       while (isProducing) {
         Read coverage =
             recordRead("node%d/deleter".formatted(nodeIndex + 1), client, Query.COVERAGE, 0);
@@ -229,7 +230,7 @@ final class Workload implements AutoCloseable {
     var random = new SplittableRandom(generator.seed() * 1000 + readerIndex);
     String name =
         "node%d/reader%d".formatted(readerIndex % sqlUrls.size() + 1, readerIndex / sqlUrls.size());
-    try (var client = new SqlClient(sqlUrls.get(readerIndex % sqlUrls.size()))) {
+    try (var client = FaultSql.createClient(sqlUrls.get(readerIndex % sqlUrls.size()))) {
       long previousId = 0;
       while (isReading) {
         long latestId = recordRead(name, client, Query.COVERAGE, 0).snapshotId();
@@ -257,7 +258,7 @@ final class Workload implements AutoCloseable {
           var _ =
               executor.submit(
                   () -> {
-                    try (var client = new SqlClient(url)) {
+                    try (var client = FaultSql.createClient(url)) {
                       return recordRead(
                           "node%d/probe".formatted(sqlUrls.indexOf(url) + 1),
                           client,
@@ -299,7 +300,7 @@ final class Workload implements AutoCloseable {
     long startMicros = getElapsedMicros();
     Read read;
     try {
-      List<String> rows = client.executeSql(query.toSql(table), pinnedId);
+      List<String> rows = FaultSql.executeSql(client, query.toSql(table), pinnedId);
       read =
           new Read(
               name,
@@ -351,7 +352,7 @@ final class Workload implements AutoCloseable {
   private <T> T readFromAnyNode(TableReader<T> reader) throws SQLException {
     SQLException failure = new SQLException("No query node returned the table " + table);
     for (String url : sqlUrls) {
-      try (var client = new SqlClient(url)) {
+      try (var client = FaultSql.createClient(url)) {
         return reader.readTable(client);
       } catch (SQLException exception) {
         failure = exception;
@@ -362,17 +363,17 @@ final class Workload implements AutoCloseable {
 
   private List<Row> dumpTable(SqlClient client) throws SQLException {
     List<Row> rows = new ArrayList<>();
-    for (String coverage : client.executeSql(Query.COVERAGE.toSql(table), 0)) {
+    for (String coverage : FaultSql.executeSql(client, Query.COVERAGE.toSql(table), 0)) {
       long[] values = HistoryChecker.parseNumbers(coverage);
       for (long offset = 0; offset <= values[2]; offset += DUMP_PAGE_OFFSETS) {
         String sql =
             "SELECT _source_partition, _source_offset, event_id, event_time, event_type, user_id, campaign_id, url, amount, properties['slot'] FROM %s WHERE _source_partition = %d AND _source_offset >= %d AND _source_offset < %d"
                 .formatted(table, values[1], offset, offset + DUMP_PAGE_OFFSETS);
-        client.executeSql(sql, 0).forEach(row -> rows.add(parseRow(row, false)));
+        FaultSql.executeSql(client, sql, 0).forEach(row -> rows.add(parseRow(row, false)));
       }
     }
-    client
-        .executeSql(
+    FaultSql.executeSql(
+            client,
             "SELECT source_partition, source_offset, payload FROM system.rejected_records WHERE table_name = '%s'"
                 .formatted(table),
             0)

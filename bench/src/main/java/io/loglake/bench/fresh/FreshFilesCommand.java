@@ -2,7 +2,7 @@ package io.loglake.bench.fresh;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.loglake.bench.MarkdownTable;
+import io.loglake.bench.common.MarkdownTable;
 import io.loglake.bench.query.Dataset;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;

@@ -1,6 +1,6 @@
 package io.loglake.bench.ingest;
 
-import io.loglake.bench.MarkdownTable;
+import io.loglake.bench.common.MarkdownTable;
 import io.loglake.core.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

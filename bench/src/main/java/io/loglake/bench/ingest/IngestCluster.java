@@ -1,8 +1,8 @@
 package io.loglake.bench.ingest;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.loglake.bench.ProfileTables;
-import io.loglake.bench.peak.NodeCounters;
+import io.loglake.bench.common.NodeCounters;
+import io.loglake.bench.common.ProfileTables;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;

@@ -3,7 +3,7 @@ package io.loglake.bench.ingest;
 import com.google.common.collect.Lists;
 import com.google.common.math.Stats;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.loglake.bench.peak.Latencies;
+import io.loglake.bench.common.Latencies;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;

@@ -1,8 +1,11 @@
 package io.loglake.bench.peak;
 
 import com.google.common.collect.Lists;
-import io.loglake.bench.ProfileTables;
+import io.loglake.bench.common.Benchmarks;
+import io.loglake.bench.common.ProfileTables;
 import io.loglake.bench.query.Dataset;
+import io.loglake.bench.table.BenchmarkTable;
+import io.loglake.bench.table.TableOption;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
@@ -63,12 +66,12 @@ final class OldFilesStep implements Callable<Integer> {
                         List.of(range),
                         files,
                         List.of()));
-        PeakCommand.requireValid(
+        Benchmarks.requireValid(
             !(result instanceof CommitResult.Conflict),
             "Cannot add old files, which the table may have already: " + result);
         offset += files.size();
       }
-      PeakCommand.printProgress("Added %d old file entries".formatted(offset));
+      Benchmarks.printProgress("Added %d old file entries".formatted(offset));
     }
     return 0;
   }

@@ -1,15 +1,21 @@
 package io.loglake.bench.peak;
 
+import io.loglake.bench.common.BenchmarkCluster;
+import io.loglake.bench.common.Benchmarks;
+import io.loglake.bench.common.Part;
+import io.loglake.bench.load.LoadOptions;
+import io.loglake.bench.load.LoadResult;
+import io.loglake.bench.load.LoadRun;
 import io.loglake.bench.query.Dataset;
-import io.loglake.core.ErrorCode;
-import io.loglake.core.LogLakeException;
+import io.loglake.bench.table.Backfill;
+import io.loglake.bench.table.BackfillOptions;
+import io.loglake.bench.table.BenchmarkTable;
+import io.loglake.bench.table.DatasetOptions;
+import io.loglake.bench.table.TableOption;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.ClusterOptions;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.LocalTime;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -66,7 +72,7 @@ public final class PeakCommand implements Callable<Integer> {
         ClusterConnection connection = running.connect();
         BenchmarkTable benchmarkTable =
             BenchmarkTable.create(connection, requested, backfill, part)) {
-      requireValid(
+      Benchmarks.requireValid(
           running.getCluster().getNodeIds().containsAll(killedNodeIds),
           "Expected --kill among " + running.getCluster().getNodeIds());
       new Backfill(benchmarkTable, backfill, part).writeRows();
@@ -79,7 +85,8 @@ public final class PeakCommand implements Callable<Integer> {
               part,
               0,
               schedule -> {
-                Schedule.sleepUntil((2 * schedule.measureStartMillis() + schedule.endMillis()) / 3);
+                Benchmarks.sleepUntil(
+                    (2 * schedule.measureStartMillis() + schedule.endMillis()) / 3);
                 running.getCluster().killNodes(killedNodeIds);
               });
     }
@@ -87,22 +94,5 @@ public final class PeakCommand implements Callable<Integer> {
         PeakReport.create(List.of(result), List.of(PeakSteps.computeOracle(List.of(result), part))),
         outputDirectory);
     return 0;
-  }
-
-  /** Writes a line to standard error, which keeps standard output for the report. */
-  public static void printProgress(String message) {
-    System.err.println(
-        LocalTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS) + " " + message);
-  }
-
-  /** Returns a report as indented JSON with snake_case keys. */
-  public static String formatJson(Object report) throws IOException {
-    return PeakReport.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report);
-  }
-
-  public static void requireValid(boolean condition, String message) {
-    if (!condition) {
-      throw new LogLakeException(ErrorCode.INVALID_PARAMETER_VALUE, message);
-    }
   }
 }

@@ -1,19 +1,20 @@
 package io.loglake.bench.peak;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.loglake.bench.common.Latencies;
+import io.loglake.bench.load.LoadResult;
+import io.loglake.bench.load.LoadResult.ErrorCount;
+import io.loglake.bench.load.LoadResult.FreshnessProbe;
+import io.loglake.bench.load.LoadResult.QueryTiming;
+import io.loglake.bench.load.LoadResult.TableState;
+import io.loglake.bench.load.Schedule;
 import io.loglake.bench.oracle.Oracle;
 import io.loglake.bench.oracle.PartialAnswer;
 import io.loglake.bench.oracle.Sample;
-import io.loglake.bench.peak.LoadResult.ErrorCount;
-import io.loglake.bench.peak.LoadResult.FreshnessProbe;
-import io.loglake.bench.peak.LoadResult.QueryTiming;
-import io.loglake.bench.peak.LoadResult.TableState;
 import io.loglake.bench.query.Answers;
 import io.loglake.bench.query.Dataset;
 import io.loglake.bench.query.WorkloadQuery;
 import io.loglake.bench.query.WorkloadQuery.QueryClass;
-import io.loglake.core.Json;
+import io.loglake.bench.report.TimeSeries;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -72,8 +73,7 @@ record PeakReport(
     Latencies unaffectedScans,
     Map<String, Map<String, Double>> counterDeltas,
     List<TimeSeries.Point> series) {
-  static final ObjectMapper MAPPER =
-      Json.MAPPER.copy().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
   private static final String CPU_COUNTER = "process_cpu_time_ns_total";
 
   /**
@@ -90,7 +90,7 @@ record PeakReport(
             .filter(timing -> timing.getEndMillis() >= schedule.measureStartMillis())
             .toList();
     Function<Predicate<QueryTiming>, Latencies> summarize =
-        filter -> Latencies.summarizeQueries(queries.stream().filter(filter).toList());
+        filter -> QueryTiming.summarizeLatencies(queries.stream().filter(filter).toList());
     Latencies funnel = summarize.apply(timing -> timing.queryClass() == QueryClass.FUNNEL);
     Latencies campaign = summarize.apply(timing -> timing.queryClass() == QueryClass.CAMPAIGN);
     Map<QueryClass, Long> finishedCounts =
@@ -156,7 +156,7 @@ record PeakReport(
                     QueryTiming::shape,
                     TreeMap::new,
                     Collectors.collectingAndThen(
-                        Collectors.toList(), Latencies::summarizeQueries))),
+                        Collectors.toList(), QueryTiming::summarizeLatencies))),
         Phases.create(
             schedule,
             parts.stream().flatMap(part -> part.queries().stream()).toList(),
@@ -235,7 +235,7 @@ record PeakReport(
         .stream()
         .map(probes -> Latencies.summarize(probes.stream().mapToDouble(FreshnessProbe::getSeconds)))
         .max(Comparator.comparingDouble(Latencies::p99))
-        .orElse(Latencies.summarizeQueries(List.of()));
+        .orElse(QueryTiming.summarizeLatencies(List.of()));
   }
 
   /**

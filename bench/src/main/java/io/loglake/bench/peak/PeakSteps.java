@@ -1,8 +1,19 @@
 package io.loglake.bench.peak;
 
+import io.loglake.bench.common.Benchmarks;
+import io.loglake.bench.common.Part;
+import io.loglake.bench.load.LoadOptions;
+import io.loglake.bench.load.LoadResult;
+import io.loglake.bench.load.LoadRun;
+import io.loglake.bench.load.RunFiles;
 import io.loglake.bench.oracle.Oracle;
 import io.loglake.bench.oracle.PartialAnswer;
 import io.loglake.bench.oracle.Sample;
+import io.loglake.bench.table.Backfill;
+import io.loglake.bench.table.BackfillOptions;
+import io.loglake.bench.table.BenchmarkTable;
+import io.loglake.bench.table.DatasetOptions;
+import io.loglake.bench.table.TableOption;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.ClusterLocation;
 import java.io.IOException;
@@ -47,7 +58,7 @@ final class PeakSteps {
     }
 
     RunFiles openFiles(@Nullable ClusterConnection cluster) {
-      PeakCommand.requireValid(
+      Benchmarks.requireValid(
           name.matches("\\w[\\w-]{0,63}"),
           "Expected --run of letters, digits, _ and -, got " + name);
       return new RunFiles(name, cluster == null ? null : cluster.getObjectStore(), directory);
@@ -100,12 +111,12 @@ final class PeakSteps {
     public Integer call() throws IOException {
       part.validate();
       load.validate();
-      PeakCommand.requireValid(
+      Benchmarks.requireValid(
           part.count == 1 || startSeconds > 0, "Several parts need --start-time");
       try (ClusterConnection cluster = run.location.connect();
           BenchmarkTable benchmarkTable = BenchmarkTable.open(cluster, table.getName())) {
         RunFiles files = run.openFiles(cluster);
-        PeakCommand.requireValid(
+        Benchmarks.requireValid(
             cluster
                 .getCatalog()
                 .compareAndSetProperty("bench/run/%s/%d".formatted(run.name, part.index), 0, ""),
@@ -154,7 +165,7 @@ final class PeakSteps {
 
   static List<PartialAnswer> computeOracle(List<LoadResult> loads, Part part) {
     List<Sample> samples = PeakReport.listSamples(loads);
-    PeakCommand.printProgress("Recomputing %d sampled answers".formatted(samples.size()));
+    Benchmarks.printProgress("Recomputing %d sampled answers".formatted(samples.size()));
     return Oracle.computePart(
         loads.getFirst().dataset(),
         loads.stream().mapToLong(LoadResult::lastArrivalMillis).max().orElseThrow(),

@@ -1,8 +1,10 @@
 package io.loglake.bench.peak;
 
-import io.loglake.bench.MarkdownTable;
-import io.loglake.bench.peak.LoadResult.QueryTiming;
-import io.loglake.bench.peak.LoadResult.TableState;
+import io.loglake.bench.common.Latencies;
+import io.loglake.bench.common.MarkdownTable;
+import io.loglake.bench.load.LoadResult.QueryTiming;
+import io.loglake.bench.load.LoadResult.TableState;
+import io.loglake.bench.load.Schedule;
 import io.loglake.bench.query.WorkloadQuery.QueryClass;
 import java.util.List;
 import java.util.Locale;
@@ -65,7 +67,7 @@ record Phases(
                   timing -> timing.startMillis() >= startMillis && timing.startMillis() < endMillis)
               .collect(Collectors.groupingBy(QueryTiming::queryClass));
       Function<QueryClass, Latencies> summarize =
-          queryClass -> Latencies.summarizeQueries(started.getOrDefault(queryClass, List.of()));
+          queryClass -> QueryTiming.summarizeLatencies(started.getOrDefault(queryClass, List.of()));
       long finishedCount =
           queries.stream()
               .filter(

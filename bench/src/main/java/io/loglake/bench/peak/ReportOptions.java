@@ -1,8 +1,13 @@
 package io.loglake.bench.peak;
 
-import io.loglake.bench.MarkdownTable;
-import io.loglake.bench.peak.TargetTable.Target;
+import io.loglake.bench.common.Benchmarks;
+import io.loglake.bench.common.Latencies;
+import io.loglake.bench.common.MarkdownTable;
+import io.loglake.bench.report.TargetTable;
+import io.loglake.bench.report.TargetTable.Target;
+import io.loglake.bench.report.TimeSeries;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,7 +45,7 @@ final class ReportOptions {
    * wrong.
    */
   void publishReport(PeakReport report, @Nullable Path directory) throws IOException {
-    String json = PeakCommand.formatJson(report);
+    String json = Benchmarks.formatJson(report);
     String text =
         formatTable(report)
             + report.phases().formatTable()
@@ -103,7 +108,7 @@ final class ReportOptions {
     double noSkewP99 =
         noSkewReportFile == null
             ? Double.NaN
-            : PeakReport.MAPPER
+            : Json.MAPPER
                 .readTree(noSkewReportFile.toFile())
                 .required("scan_p99_seconds")
                 .asDouble();

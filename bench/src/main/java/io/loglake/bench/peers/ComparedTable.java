@@ -1,11 +1,11 @@
 package io.loglake.bench.peers;
 
-import io.loglake.bench.ProfileTables;
-import io.loglake.bench.peak.Backfill;
-import io.loglake.bench.peak.BackfillOptions;
-import io.loglake.bench.peak.DatasetOptions;
-import io.loglake.bench.peak.PeakCommand;
+import io.loglake.bench.common.Benchmarks;
+import io.loglake.bench.common.ProfileTables;
 import io.loglake.bench.query.Dataset;
+import io.loglake.bench.table.Backfill;
+import io.loglake.bench.table.BackfillOptions;
+import io.loglake.bench.table.DatasetOptions;
 import io.loglake.core.Futures;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableDefinition;
@@ -68,7 +68,7 @@ record ComparedTable(TableProfile profile, Dataset dataset, RowGenerator rows, l
     cluster.getCatalog().compareAndSetProperty(key, 0, describeContents());
     String stored =
         Objects.requireNonNull(cluster.getCatalog().getProperties(key).get(key)).value();
-    PeakCommand.requireValid(
+    Benchmarks.requireValid(
         stored.equals(describeContents()),
         "The cluster holds another table; use another --dir: expected %s, found %s"
             .formatted(describeContents(), stored));
@@ -91,7 +91,7 @@ record ComparedTable(TableProfile profile, Dataset dataset, RowGenerator rows, l
       ClusterConnection cluster, TableDefinition table, BackfillOptions backfill) {
     long fileCount =
         Math.ceilDiv(dataset.estimateRowCount(dataset.historyMillis()), FILE_ROW_COUNT);
-    PeakCommand.printProgress("Writing %d files of profile %s".formatted(fileCount, profile));
+    Benchmarks.printProgress("Writing %d files of profile %s".formatted(fileCount, profile));
     LongFunction<DataFile> writeFile =
         index ->
             ProfileTables.writeSortedFile(

@@ -1,6 +1,6 @@
 package io.loglake.bench.peers;
 
-import io.loglake.bench.peak.PeakCommand;
+import io.loglake.bench.common.Benchmarks;
 import io.loglake.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,7 +25,7 @@ record PeerResults(String table, Map<String, List<QueryRunner.Outcome>> outcomes
       return new PeerResults(table.describeContents(), new LinkedHashMap<>());
     }
     PeerResults results = Json.MAPPER.readValue(file.toFile(), PeerResults.class);
-    PeakCommand.requireValid(
+    Benchmarks.requireValid(
         results.table.equals(table.describeContents()),
         "--peer-results %s is of another table: expected %s, found %s"
             .formatted(file, table.describeContents(), results.table));

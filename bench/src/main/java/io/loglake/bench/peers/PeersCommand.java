@@ -2,17 +2,17 @@ package io.loglake.bench.peers;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.loglake.bench.ProfileTables;
-import io.loglake.bench.peak.BackfillOptions;
-import io.loglake.bench.peak.BenchmarkCluster;
-import io.loglake.bench.peak.DatasetOptions;
-import io.loglake.bench.peak.NodeCounters;
-import io.loglake.bench.peak.PeakCommand;
+import io.loglake.bench.common.BenchmarkCluster;
+import io.loglake.bench.common.Benchmarks;
+import io.loglake.bench.common.NodeCounters;
+import io.loglake.bench.common.ProfileTables;
 import io.loglake.bench.peers.PeersReport.Cost;
 import io.loglake.bench.peers.PeersReport.PeerCost;
 import io.loglake.bench.peers.PeersReport.ShapeResult;
 import io.loglake.bench.peers.QueryRunner.Outcome;
 import io.loglake.bench.query.Answers;
+import io.loglake.bench.table.BackfillOptions;
+import io.loglake.bench.table.DatasetOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -207,7 +207,7 @@ public final class PeersCommand implements Callable<Integer> {
                 failures);
       }
     }
-    System.out.println(isJson ? PeakCommand.formatJson(report) : report.formatTables());
+    System.out.println(isJson ? Benchmarks.formatJson(report) : report.formatTables());
     if (!failures.isEmpty()) {
       throw new LogLakeException(
           ErrorCode.DATA_CORRUPTED,
@@ -241,7 +241,7 @@ public final class PeersCommand implements Callable<Integer> {
     }
     List<String> names = shapes.stream().map(Shape::name).toList();
     for (Pattern pattern : shapePatterns) {
-      PeakCommand.requireValid(
+      Benchmarks.requireValid(
           names.stream().anyMatch(pattern.asMatchPredicate()),
           "--shapes %s matches no shape of --queries %s on --profile %s: %s"
               .formatted(pattern, querySets, profile, names));
@@ -280,7 +280,7 @@ public final class PeersCommand implements Callable<Integer> {
             localCluster.getDirectory(),
             getCoreCount(),
             cluster.getMemoryBytes())) {
-      PeakCommand.printProgress(
+      Benchmarks.printProgress(
           "Loading %s sorted by %s".formatted(peer.getLabel(), order.getLabel()));
       runner.loadTable(parquetDirectory, order, table);
       for (Shape shape : shapes) {
@@ -325,7 +325,7 @@ public final class PeersCommand implements Callable<Integer> {
         shape ->
             warmup.dividedBy(
                 2L * countsByGroup.size() * countsByGroup.getOrDefault(shape.group(), 1L));
-    PeakCommand.printProgress("Warming up LogLake");
+    Benchmarks.printProgress("Warming up LogLake");
     for (Shape shape : shapes) {
       runner.warmUp(shape, getWarmup.apply(shape));
     }
@@ -345,7 +345,7 @@ public final class PeersCommand implements Callable<Integer> {
       throws IOException {
     List<Outcome> outcomes = runner.measureShape(shape);
     Cost cost = Cost.summarize(outcomes);
-    PeakCommand.printProgress(
+    Benchmarks.printProgress(
         "%s, %s: %s core-ms %s"
             .formatted(
                 system, shape.name(), PeersReport.formatMillis(cost.cpuSeconds()), cost.error()));
@@ -363,7 +363,7 @@ public final class PeersCommand implements Callable<Integer> {
       double cpuSeconds = runner.waitUntilIdle() + Cost.summarize(cold).cpuSeconds();
       recordError(shape, cold);
       compareAnswers("the warm run", shape, warm, cold);
-      PeakCommand.printProgress(
+      Benchmarks.printProgress(
           "loglake, %s, cold: %s core-ms"
               .formatted(shape.name(), PeersReport.formatMillis(cpuSeconds)));
       return cpuSeconds;

@@ -1,6 +1,6 @@
 package io.loglake.bench.peers;
 
-import io.loglake.bench.MarkdownTable;
+import io.loglake.bench.common.MarkdownTable;
 import io.loglake.workload.varied.VariedShape.ShapeClass;
 import java.math.BigDecimal;
 import java.math.MathContext;

@@ -1,7 +1,7 @@
 package io.loglake.bench.peers;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.loglake.bench.ProfileTables;
+import io.loglake.bench.common.ProfileTables;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;

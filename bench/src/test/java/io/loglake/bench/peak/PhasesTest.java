@@ -2,8 +2,9 @@ package io.loglake.bench.peak;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.loglake.bench.peak.LoadResult.QueryTiming;
-import io.loglake.bench.peak.LoadResult.TableState;
+import io.loglake.bench.load.LoadResult.QueryTiming;
+import io.loglake.bench.load.LoadResult.TableState;
+import io.loglake.bench.load.Schedule;
 import io.loglake.bench.query.WorkloadQuery.QueryClass;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,0 +1,162 @@
+package io.loglake.bench.common;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.loglake.core.cluster.Role;
+import io.loglake.core.config.Units;
+import io.loglake.server.ClusterConnection;
+import io.loglake.server.config.ResourcePlan;
+import io.loglake.server.local.ClusterOptions;
+import io.loglake.server.local.ClusterStatus;
+import io.loglake.server.local.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags of a benchmark's local cluster, and its life cycle. */
+public final class BenchmarkCluster {
+  /** Stored bytes a row, with room for files that compaction has replaced. */
+  private static final long REPLICA_BYTES_PER_ROW = 40;
+
+  private static final long CACHE_BYTES_PER_ROW = 20;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description =
+          "Keep the cluster's data here, and reuse its table. A cluster that is running stays up. Default: a temporary directory.")
+  @Nullable Path directory;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "First of the cluster's 1,000 ports.")
+  @Nullable Integer basePort;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "ROLE=N",
+      split = ",",
+      description =
+          "Nodes by role, such as query=4,blob=3. Default: those of cluster start, but one blob node if the disk is too small for three replicas.")
+  Map<Role, Integer> nodeCounts = new HashMap<>();
+
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description = "Cores that the nodes share. Default: all.")
+  @Nullable Integer coreCount;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description = "Memory that the nodes share. Default: three quarters of the machine's.")
+  @Nullable String memory;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of all nodes.")
+  Map<String, String> settings = new HashMap<>();
+
+  /**
+   * A started cluster. Closing it, or the exit of this process, stops the cluster unless it was
+   * already running.
+   */
+  public static final class Running implements AutoCloseable {
+    private final LocalCluster cluster;
+    private final boolean isTemporary;
+    private final boolean wasRunning;
+    private final Thread shutdownHook = new Thread(this::stopCluster);
+
+    private Running(Path directory, boolean isTemporary) {
+      cluster = new LocalCluster(directory);
+      this.isTemporary = isTemporary;
+      wasRunning =
+          cluster.exists()
+              && cluster.getStatus().nodes().stream().anyMatch(ClusterStatus.NodeStatus::isUp);
+      Runtime.getRuntime().addShutdownHook(shutdownHook);
+    }
+
+    public LocalCluster getCluster() {
+      return cluster;
+    }
+
+    public ClusterConnection connect() {
+      return ClusterConnection.open(cluster.getSettings());
+    }
+
+    private void stopCluster() {
+      if (cluster.exists() && !wasRunning) {
+        cluster.killAllNodes();
+      }
+      try {
+        if (isTemporary) {
+          MoreFiles.deleteRecursively(cluster.getDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+
+    @Override
+    public void close() {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      stopCluster();
+    }
+  }
+
+  public int getCoreCount(int defaultCount) {
+    return coreCount == null ? defaultCount : coreCount;
+  }
+
+  public long getMemoryBytes() {
+    return memory == null ? ResourcePlan.getMachineMemoryBytes() / 4 * 3 : Units.parseBytes(memory);
+  }
+
+  /** Starts a cluster for a table of {@code rowCount} rows. Flags override {@code defaults}. */
+  public Running start(ClusterOptions defaults, long rowCount) throws IOException {
+    Running running =
+        new Running(
+            directory == null ? Files.createTempDirectory("loglake-bench") : directory,
+            directory == null);
+    Map<Role, Integer> counts = new HashMap<>();
+    Map<String, String> values = new HashMap<>();
+    if (!running.cluster.exists()) {
+      long usableBytes =
+          Files.getFileStore(
+                  Files.createDirectories(running.cluster.getDirectory().resolveSibling("")))
+              .getUsableSpace();
+      if (usableBytes < rowCount * (3 * REPLICA_BYTES_PER_ROW + CACHE_BYTES_PER_ROW)) {
+        counts.put(Role.BLOB, 1);
+      }
+      counts.putAll(defaults.nodeCounts());
+      // All nodes share one disk, which cannot hold an hour of replaced files.
+      values.putAll(Map.of("catalog.snapshot_retention", "2m", "kafka.trim_delay", "30s"));
+      values.putAll(defaults.settings());
+    }
+    counts.putAll(nodeCounts);
+    values.putAll(settings);
+    ClusterStatus status =
+        running.cluster.start(
+            new ClusterOptions(
+                basePort,
+                counts,
+                coreCount,
+                memory == null ? null : Units.parseBytes(memory),
+                values));
+    Benchmarks.printProgress(
+        "Cluster in %s: %s"
+            .formatted(
+                running.cluster.getDirectory(),
+                status.nodes().stream()
+                    .collect(
+                        Collectors.groupingBy(
+                            ClusterStatus.NodeStatus::role, TreeMap::new, Collectors.counting()))));
+    return running;
+  }
+}

@@ -1,0 +1,85 @@
+package io.loglake.bench.common;
+
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.config.NodeSettings;
+import io.loglake.core.config.Settings;
+import io.loglake.rpc.Tls;
+import io.loglake.server.auth.Authenticator;
+import io.loglake.server.config.ServerSettings;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Reads the counters of nodes from their metrics endpoints. */
+public final class NodeCounters implements AutoCloseable {
+  private static final Pattern COUNTER =
+      Pattern.compile("(loglake|process_cpu|jvm_gc_pause)\\w*_(total|sum|count)(\\{.*)?");
+
+  private final Settings settings;
+  private final HttpClient client;
+
+  public NodeCounters(Settings settings) {
+    this.settings = settings;
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    Tls.create(settings).getJdkClientContext().ifPresent(builder::sslContext);
+    client = builder.build();
+  }
+
+  public CompletableFuture<Map<String, Double>> fetchCounters(NodeInfo node) {
+    return fetchSeries(node, COUNTER);
+  }
+
+  /** Returns the matching values by Prometheus series name, or none if the node does not answer. */
+  public CompletableFuture<Map<String, Double>> fetchSeries(NodeInfo node, Pattern seriesName) {
+    String credentials =
+        Base64.getEncoder()
+            .encodeToString(
+                (Authenticator.ADMIN_USER + ":" + settings.get(ServerSettings.ADMIN_PASSWORD))
+                    .getBytes(StandardCharsets.UTF_8));
+    URI uri =
+        URI.create(
+            (NodeSettings.isTlsEnabled(settings) ? "https://" : "http://")
+                + NodeAddresses.getListenerAddress(node, settings, ServerSettings.HTTP_PORT)
+                + "/metrics");
+    return client
+        .sendAsync(
+            HttpRequest.newBuilder(uri)
+                .header("Authorization", "Basic " + credentials)
+                .timeout(Duration.ofSeconds(20))
+                .build(),
+            HttpResponse.BodyHandlers.ofString())
+        .thenApply(
+            response ->
+                response
+                    .body()
+                    .lines()
+                    .filter(
+                        line ->
+                            !line.startsWith("#")
+                                && seriesName
+                                    .matcher(line.substring(0, Math.max(0, line.lastIndexOf(' '))))
+                                    .matches())
+                    .collect(
+                        Collectors.toMap(
+                            line -> line.substring(0, line.lastIndexOf(' ')),
+                            line -> Double.valueOf(line.substring(line.lastIndexOf(' '))),
+                            Double::sum)))
+        .exceptionally(_ -> Map.of());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,106 @@
+package io.loglake.bench.load;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import io.loglake.bench.common.Latencies;
+import io.loglake.bench.oracle.Sample;
+import io.loglake.bench.query.Dataset;
+import io.loglake.bench.query.WorkloadQuery.QueryClass;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one part of a run observed. Only part 0 has {@code tableStates} and {@code counterDeltas}.
+ *
+ * @param lastArrivalMillis no produced record has a later arrival time
+ * @param counterDeltas by role, the increase of each counter of {@code /metrics} during the
+ *     measured time
+ * @param errors by SQLSTATE or source, a count and the first message
+ */
+public record LoadResult(
+    int part,
+    int partCount,
+    Dataset dataset,
+    Schedule schedule,
+    long lastArrivalMillis,
+    int scanClientCount,
+    int connectionCount,
+    List<QueryTiming> queries,
+    List<FreshnessProbe> probes,
+    List<IngestState> ingestStates,
+    List<TableState> tableStates,
+    Map<String, Map<String, Double>> counterDeltas,
+    List<Sample> samples,
+    Map<String, ErrorCount> errors) {
+  LoadResult keepSamplesOnly() {
+    return new LoadResult(
+        part,
+        partCount,
+        dataset,
+        schedule,
+        lastArrivalMillis,
+        scanClientCount,
+        connectionCount,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        Map.of(),
+        samples,
+        Map.of());
+  }
+
+  /**
+   * {@code failure} is empty, or the SQLSTATE, or {@code unfinished}. {@code coordinator} is the
+   * address of the last attempt's query node. {@code shape} is empty except for a varied query.
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record QueryTiming(
+      QueryClass queryClass,
+      long startMillis,
+      long latencyMicros,
+      long rangeRowCount,
+      String coordinator,
+      String failure,
+      int retryCount,
+      String shape) {
+    public static Latencies summarizeLatencies(List<QueryTiming> timings) {
+      return Latencies.summarize(timings.stream().mapToDouble(QueryTiming::getSeconds));
+    }
+
+    public double getSeconds() {
+      return failure.isEmpty() ? latencyMicros / 1e6 : Double.POSITIVE_INFINITY;
+    }
+
+    public long getEndMillis() {
+      return startMillis + latencyMicros / 1000;
+    }
+  }
+
+  /** The time from one record's acknowledgement until a query saw its offset; -1 if none did. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record FreshnessProbe(int partition, long acknowledgedMillis, long delayMillis) {
+    public double getSeconds() {
+      return delayMillis < 0 ? Double.POSITIVE_INFINITY : delayMillis / 1e3;
+    }
+  }
+
+  /** The sums of the acknowledged and the committed offsets of a part's partitions. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record IngestState(long timeMillis, long acknowledgedCount, long committedCount) {}
+
+  /** The table at one time; {@code createdFileCount} counts from the start of the run. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record TableState(
+      long timeMillis,
+      long rowCount,
+      long sizeBytes,
+      long liveFileCount,
+      long createdFileCount,
+      int liveNodeCount) {}
+
+  public record ErrorCount(long count, String firstMessage) {
+    public ErrorCount addCount(ErrorCount other) {
+      return new ErrorCount(count + other.count, firstMessage);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Runs producers and query clients against a cluster, and records what they observe. */
+package io.loglake.bench.load;

@@ -1,0 +1,43 @@
+package io.loglake.bench.table;
+
+import io.loglake.core.vector.Batch;
+import io.loglake.workload.EventBatchBuilder;
+import io.loglake.workload.Session;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Collects events as column batches, and gives them consecutive offsets of one source partition.
+ */
+final class EventChunk {
+  private static final int BATCH_ROWS = 16_384;
+
+  private final int sourcePartition;
+  private final List<EventBatchBuilder> builders = new ArrayList<>();
+  private long nextOffset;
+  private int rowCount;
+
+  EventChunk(int sourcePartition, long firstOffset) {
+    this.sourcePartition = sourcePartition;
+    nextOffset = firstOffset;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  void appendEvent(Session event) {
+    if (rowCount++ % BATCH_ROWS == 0) {
+      builders.add(new EventBatchBuilder(BATCH_ROWS));
+    }
+    builders.getLast().appendEvent(event, sourcePartition, nextOffset++);
+  }
+
+  /** Returns the rows since the previous call. */
+  List<Batch> removeBatches() {
+    List<Batch> batches = builders.stream().map(EventBatchBuilder::build).toList();
+    builders.clear();
+    rowCount = 0;
+    return batches;
+  }
+}
