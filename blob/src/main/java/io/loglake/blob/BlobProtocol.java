@@ -122,7 +122,7 @@ final class BlobProtocol {
    * The acknowledgment of a part.
    *
    * @param memberCount the number of blob nodes that the sender's disk knows
-   * @param isUnverified whether {@link CatchUp} has yet to admit that disk
+   * @param isUnverified whether {@link ReplicaBackfill} has yet to admit that disk
    */
   record WriteResponse(String nodeId, int memberCount, boolean isUnverified)
       implements NodeResponse {

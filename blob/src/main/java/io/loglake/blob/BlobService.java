@@ -120,7 +120,7 @@ public final class BlobService implements AutoCloseable {
   private final BlobDisk disk;
   private final Placement placement;
   private final DiskAdmission admission;
-  private final Supplier<CatchUp> catchUpFactory;
+  private final Supplier<ReplicaBackfill> backfillFactory;
   private final QuorumSynchronizer quorumSynchronizer;
   private final ReplicaStore store;
   private final ReplicaFetcher fetcher;
@@ -135,7 +135,7 @@ public final class BlobService implements AutoCloseable {
   private final ScheduledThreadPoolExecutor diskCheckExecutor =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().daemon().name("blob-disk-check").factory());
-  private volatile CatchUp catchUp;
+  private volatile ReplicaBackfill backfill;
 
   private BlobService(
       NodeContext context,
@@ -169,9 +169,9 @@ public final class BlobService implements AutoCloseable {
             placement,
             client,
             SingleStartOverride.findToken(context.settings(), ACCEPT_DATA_LOSS).orElse(null));
-    catchUpFactory =
-        () -> new CatchUp(disk, admission, server.getAddress(), placement, fetcher, client);
-    catchUp = catchUpFactory.get();
+    backfillFactory =
+        () -> new ReplicaBackfill(disk, admission, server.getAddress(), placement, fetcher, client);
+    backfill = backfillFactory.get();
     diskCheckExecutor.setRemoveOnCancelPolicy(true);
     context.meterRegistry().gauge("loglake.blob.objects", store, ReplicaStore::getObjectCount);
     context.meterRegistry().gauge("loglake.blob.stored.bytes", store, ReplicaStore::getUsedBytes);
@@ -195,14 +195,14 @@ public final class BlobService implements AutoCloseable {
     BlobService service = new BlobService(context, disk, catalog, membership, server, client);
     service.registerHandlers();
     service.repair.start();
-    service.catchUp.start();
-    service.quorumSynchronizer.start(() -> service.catchUp.findRegistration().isPresent());
+    service.backfill.start();
+    service.quorumSynchronizer.start(() -> service.backfill.findRegistration().isPresent());
     var _ =
         service.diskCheckExecutor.scheduleWithFixedDelay(
             BackgroundThreads.reportFailures(
                 () -> {
                   service.requireSameDisk();
-                  service.restartCatchUpAfterLoss();
+                  service.restartBackfillAfterLoss();
                 }),
             1,
             1,
@@ -223,18 +223,18 @@ public final class BlobService implements AutoCloseable {
   }
 
   /** Runs on {@code diskCheckExecutor}. */
-  private void restartCatchUpAfterLoss() {
+  private void restartBackfillAfterLoss() {
     store.checkSampledFilesExist();
-    if (catchUp.isOutdated()) {
-      catchUp.close();
+    if (backfill.isOutdated()) {
+      backfill.close();
       disk.recordLostReplicas();
       store.checkAllFilesExist();
       LOGGER.warn(
           "Files were deleted from the blob directory: directory={}, lostFileCount={}",
           store.getObjectDirectory(),
           store.getLostFileCount());
-      catchUp = catchUpFactory.get();
-      catchUp.start();
+      backfill = backfillFactory.get();
+      backfill.start();
     }
   }
 
@@ -249,7 +249,7 @@ public final class BlobService implements AutoCloseable {
     } catch (TimeoutException | RejectedExecutionException _) {
       // The result of the last check applies.
     }
-    return catchUp.findWaitReason();
+    return backfill.findWaitReason();
   }
 
   /** Returns {@code waitReason} without its node ids and paths. */
@@ -313,7 +313,7 @@ public final class BlobService implements AutoCloseable {
     server.registerHandler(BlobProtocol.REPLICATE_URGENTLY, bytes -> handleReplicate(bytes, true));
     server.registerHandler(
         BlobProtocol.GET_DISK_STATUS,
-        _ -> CompletableFuture.completedFuture(Json.encode(catchUp.getDiskStatus())));
+        _ -> CompletableFuture.completedFuture(Json.encode(backfill.getDiskStatus())));
     server.registerHandler(
         BlobProtocol.START_REPAIR,
         _ -> {
@@ -324,7 +324,7 @@ public final class BlobService implements AutoCloseable {
 
   private CompletableFuture<byte[]> handleReplicate(byte[] bytes, boolean mayUseReserve) {
     // Other copies could take the space that the objects with one replica need.
-    if (mayUseReserve || !catchUp.isFillingNewDisk()) {
+    if (mayUseReserve || !backfill.isFillingNewDisk()) {
       for (String path : Json.decode(bytes, String[].class)) {
         var _ = fetcher.fetchReplica(path, mayUseReserve);
       }
@@ -480,7 +480,7 @@ public final class BlobService implements AutoCloseable {
     diskCheckExecutor.shutdownNow();
     diskCheckExecutor.close();
     quorumSynchronizer.close();
-    catchUp.close();
+    backfill.close();
     repair.close();
     fetcher.close();
     for (ExecutorService pool : List.of(writePool, lookupPool, readPool, maintenancePool)) {

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The catalog's record of one node's disk, and the operator's acceptance of lost objects. {@link
- * CatchUp} is the only writer. See journal/design/blob-disk-admission.md.
+ * ReplicaBackfill} is the only writer. See journal/design/blob-disk-admission.md.
  */
 final class DiskAdmission {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskAdmission.class);

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fetches what the quorums of {@link StoreListing} need from a disk: the markers that are older
- * than it, and the removals of members that it missed. It does not wait for {@link CatchUp}, whose
- * copies can take hours, and makes no calls while the disk lacks neither.
+ * than it, and the removals of members that it missed. It does not wait for {@link
+ * ReplicaBackfill}, whose copies can take hours, and makes no calls while the disk lacks neither.
  */
 final class QuorumSynchronizer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(QuorumSynchronizer.class);

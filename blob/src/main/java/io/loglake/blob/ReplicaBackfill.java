@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * <p>First it admits the disk, by the objects that the catalog needs. Then it copies the rest of
  * its share, by the listings of its peers, which also cover what an emptied catalog does not know.
  */
-final class CatchUp implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
+final class ReplicaBackfill implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaBackfill.class);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(3);
 
@@ -52,14 +52,14 @@ final class CatchUp implements AutoCloseable {
   private final ReplicaFetcher fetcher;
   private final RpcClient client;
   private final ExecutorService executor =
-      Executors.newSingleThreadExecutor(BackgroundThreads.createFactory("blob-catch-up-"));
+      Executors.newSingleThreadExecutor(BackgroundThreads.createFactory("blob-backfill-"));
   private volatile @Nullable String waitReason = "the node is not registered";
   private volatile boolean lacksUnavailableObject;
 
   /** False if the catalog named no object, as before a restore. */
   private boolean isVerifiedByCatalog;
 
-  CatchUp(
+  ReplicaBackfill(
       BlobDisk disk,
       DiskAdmission admission,
       String address,
