@@ -21,3 +21,9 @@ carries the origin through subqueries; a `CASE` or `UNION` that mixes a map's va
 operators. Its lists of users and grants are uncorrelated now, and become constants.
 
 The loss of the origin in `CASE` and `UNION` was later fixed; see [the independent test](resolve-before-simplify.md#independent-test).
+
+**Grouping and recursion (TS3).** Grouping compares too, so a key with a map's origin passes the check of a comparison's operand. A map's
+own values always pass it, so no flag for mixed columns is needed; the cost is one more parse of each key. JSON that `UNION` or `CASE`
+converts to a map passes it too. A recursive query took its origins from the first term alone. Now the recursive term is bound again
+until no column's origin changes, at most twice for each column. Marking only the result was rejected: the term compares its own rows.
+Still lost: the origin of `m -> 'n' -> 0`, which returns a scalar itself. Keeping it would refuse numbers in nested arrays, which are exact.

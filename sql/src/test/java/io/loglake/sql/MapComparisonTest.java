@@ -3,7 +3,8 @@ package io.loglake.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.ErrorCode;
-import io.loglake.testing.ExpectedFailure;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,7 +19,6 @@ final class MapComparisonTest {
   private final SqlFixture fixture = new SqlFixture();
 
   @Test
-  @ExpectedFailure("TS3")
   void refusesAComparisonOfAMapValueThatOnlyTheRecursiveTermReads() {
     SqlFixture.assertErrorCode(
         fixture.session,
@@ -27,6 +27,63 @@ final class MapComparisonTest {
           UNION ALL SELECT 1, '{"n": 1}'::map<text, text> -> 'n' FROM r WHERE n = 0)
         SELECT v = '1' FROM r""",
         ErrorCode.FEATURE_NOT_SUPPORTED);
+  }
+
+  @Test
+  void followsAMapValueThroughTheColumnsOfTheRecursiveTerm() {
+    String query =
+        """
+        WITH RECURSIVE r(n, a, b, is_equal) AS (SELECT 0, NULL::jsonb, NULL::jsonb, false
+          UNION ALL (WITH maps AS (SELECT '{"n": 1, "s": "a"}'::map<text, text> AS m)
+            SELECT n + 1, m -> '%s', a, b = '%s' FROM r, maps WHERE n < 3))
+        SELECT n FROM r WHERE is_equal""";
+    assertThat(fixture.queryRows(query.formatted("s", "\"a\""))).containsExactly("3");
+    SqlFixture.assertErrorCode(
+        fixture.session, query.formatted("n", "1"), ErrorCode.FEATURE_NOT_SUPPORTED);
+  }
+
+  /** Each query has one row if its two operands are equal. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT %s UNION SELECT %s",
+        "SELECT %2$s UNION SELECT %1$s",
+        "SELECT %s INTERSECT SELECT %s",
+        "SELECT %s INTERSECT ALL SELECT %s",
+        "VALUES (%s), ('{}') EXCEPT SELECT %s",
+        "VALUES (%2$s), (%2$s) EXCEPT ALL SELECT %1$s",
+        "SELECT DISTINCT v FROM (SELECT %s UNION ALL SELECT %s) AS u(v)",
+        "SELECT DISTINCT ON (v) 1 FROM (VALUES (%s), (%s)) AS u(v)",
+        "SELECT v FROM (SELECT %s UNION ALL SELECT %s) AS u(v) GROUP BY v",
+        "SELECT 1 FROM (VALUES (%s), (%s)) AS u(v) HAVING count(DISTINCT v) = 1",
+        "SELECT DISTINCT sum(n) OVER (PARTITION BY v) FROM (VALUES (%s, 1), (%s, 2)) AS u(v, n)",
+        "SELECT DISTINCT CASE n WHEN 1 THEN %s ELSE %s END FROM generate_series(1, 2) AS n",
+        "SELECT DISTINCT unnest(ARRAY[%s, %s])",
+        "SELECT DISTINCT a[1] FROM (SELECT ARRAY[%s::jsonb] UNION ALL SELECT ARRAY[%s]) AS u(a)",
+        "SELECT 1 WHERE %s IN (SELECT %s)",
+        "SELECT 1 WHERE %2$s IN (SELECT %1$s)",
+        "SELECT 1 FROM (SELECT %s) AS a(v) JOIN (SELECT %s) AS b(v) USING (v)"
+      })
+  void mergesMapValuesOnlyWithJsonThatAMapPreserves(String template) {
+    String map = "('{\"k\": %s}'::map<text, text>)";
+    Map.of(
+            "(" + map + " -> 'k')",
+            "'%s'::jsonb",
+            map + "::jsonb",
+            "'{\"k\": %s}'::jsonb",
+            map,
+            "'{\"k\": %s}'::jsonb")
+        .forEach(
+            (mapOperand, jsonOperand) -> {
+              String query = template.formatted(mapOperand, jsonOperand);
+              for (String value : List.of("\"a\"", "[1, true]")) {
+                assertThat(fixture.queryRows(query.replace("%s", value))).as(query).hasSize(1);
+              }
+              for (String value : List.of("1", "true")) {
+                SqlFixture.assertErrorCode(
+                    fixture.session, query.replace("%s", value), ErrorCode.FEATURE_NOT_SUPPORTED);
+              }
+            });
   }
 
   @ParameterizedTest
@@ -42,6 +99,8 @@ final class MapComparisonTest {
         "document -> 'n' = '1'",
         "document['n'] = '1'",
         "entry <> '1'",
+        "entry #> '{}' = '1'",
+        "document #> '{}' @> '{\"n\": 1}'",
         "(SELECT bool_or(value = '1') FROM jsonb_each(m))",
         "(SELECT bool_or(value = 'true') FROM jsonb_each(document))",
         "coalesce(entry, '0'::jsonb) = '1'",

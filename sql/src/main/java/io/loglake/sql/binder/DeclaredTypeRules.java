@@ -54,7 +54,11 @@ final class DeclaredTypeRules {
       return JsonOperands.declareEntry(
           coercion, coercion.resolveCall(function, arguments), arguments.getFirst());
     }
-    if (arguments.stream().allMatch(value -> types.hasType(value, DeclaredTypes.Type.OTHER))) {
+    if (arguments.stream()
+        .allMatch(
+            value ->
+                types.hasType(value, DeclaredTypes.Type.OTHER)
+                    && !JsonOperands.hasJsonType(value))) {
       return coercion.resolveCall(function, arguments);
     }
 
@@ -112,12 +116,9 @@ final class DeclaredTypeRules {
   /** Returns the type of a result that is one of {@code values}, as in CASE and UNION. */
   DeclaredTypes.Type findCommonType(List<? extends Expression> values) {
     if (values.stream().anyMatch(JsonOperands::hasJsonType)) {
-      // The checks of a map include those of its values.
-      for (DeclaredTypes.Type origin :
-          List.of(DeclaredTypes.Type.MAP_OBJECT, DeclaredTypes.Type.MAP_VALUE)) {
-        if (values.stream().anyMatch(value -> JsonOperands.getOrigin(coercion, value) == origin)) {
-          return origin;
-        }
+      DeclaredTypes.Type origin = JsonOperands.findCommonOrigin(coercion, values);
+      if (origin.isFromMap()) {
+        return origin;
       }
     }
     return containsType(values, DeclaredTypes.Type.REAL)
@@ -135,6 +136,17 @@ final class DeclaredTypeRules {
   /** Applies the implicit conversion to {@code type} where it can change one of {@code values}. */
   List<Expression> convertValues(List<? extends Expression> values, DeclaredTypes.Type type) {
     List<Expression> converted = new ArrayList<>(values);
+    // The common type of a map and JSON is the map.
+    if (values.stream().anyMatch(value -> value.type().equals(DataType.MAP))) {
+      converted.replaceAll(
+          value ->
+              value.type().isJson()
+                  ? JsonOperands.checkMapOperand(
+                      coercion,
+                      coercion.castExpression(value, DataType.JSONB),
+                      DeclaredTypes.Type.MAP_OBJECT)
+                  : value);
+    }
     boolean hasArray = containsArray(values);
     if (type != DeclaredTypes.Type.OTHER && !type.isFromMap() && !(type.isSmallint() && hasArray)) {
       converted.replaceAll(

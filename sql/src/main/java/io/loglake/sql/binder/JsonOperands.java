@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,12 +47,16 @@ final class JsonOperands {
 
   /** Returns {@code expression} as a key that is tested only for equality. */
   static Expression createGroupKey(TypeCoercion coercion, Expression expression) {
-    return expression.type().equals(DataType.JSONB)
-        ? coercion
-            .getDeclaredTypes()
-            .inheritType(
-                ScalarExpressions.createCall("jsonb_check_group_key", expression), expression)
-        : requireComparable(expression);
+    if (!expression.type().equals(DataType.JSONB)) {
+      return requireComparable(expression);
+    }
+    // After CASE or UNION, a key from a map can also hold other JSON, which it is compared with.
+    DeclaredTypes.Type origin = getOrigin(coercion, expression);
+    Expression key =
+        origin.isFromMap() ? checkMapOperand(coercion, expression, origin) : expression;
+    return coercion
+        .getDeclaredTypes()
+        .declareType(ScalarExpressions.createCall("jsonb_check_group_key", key), origin);
   }
 
   /**
@@ -107,12 +112,12 @@ final class JsonOperands {
             && operands.stream().anyMatch(JsonOperands::hasJsonType))) {
       return operands;
     }
-    List<DeclaredTypes.Type> origins =
-        operands.stream().map(operand -> getOrigin(coercion, operand)).toList();
-    long mapOperandCount = origins.stream().filter(DeclaredTypes.Type::isFromMap).count();
+    long mapOperandCount =
+        operands.stream().filter(operand -> getOrigin(coercion, operand).isFromMap()).count();
     if (mapOperandCount == 0) {
       return operands;
     }
+    DeclaredTypes.Type commonOrigin = findCommonOrigin(coercion, operands);
     return operands.stream()
         .map(
             operand -> {
@@ -121,31 +126,53 @@ final class JsonOperands {
                   || (mapOperandCount == 1 && getOrigin(coercion, operand).isFromMap())) {
                 return operand;
               }
-              Expression checked = coercion.createCall("jsonb_check_map_value", operand);
-              return origins.contains(DeclaredTypes.Type.MAP_OBJECT)
-                  ? coercion.createCall("jsonb_check_map", checked)
-                  : checked;
+              return checkMapOperand(coercion, operand, commonOrigin);
             })
         .toList();
   }
 
-  /** Returns whether {@code value} is a map, a value of a map, or {@code OTHER}. */
+  /** Makes {@code operand} fail for a value that a map of {@code origin} would hold as another. */
+  static Expression checkMapOperand(
+      TypeCoercion coercion, Expression operand, DeclaredTypes.Type origin) {
+    Expression checked = coercion.createCall("jsonb_check_map_value", operand);
+    return origin == DeclaredTypes.Type.MAP_OBJECT
+        ? coercion.createCall("jsonb_check_map", checked)
+        : checked;
+  }
+
+  /** Returns the origin whose checks include those of all {@code values}. */
+  static DeclaredTypes.Type findCommonOrigin(
+      TypeCoercion coercion, List<? extends Expression> values) {
+    return Stream.of(DeclaredTypes.Type.MAP_OBJECT, DeclaredTypes.Type.MAP_VALUE)
+        .filter(origin -> values.stream().anyMatch(value -> getOrigin(coercion, value) == origin))
+        .findFirst()
+        .orElse(DeclaredTypes.Type.OTHER);
+  }
+
+  /** Returns whether {@code value}, or its elements, are maps, values of maps, or {@code OTHER}. */
   static DeclaredTypes.Type getOrigin(TypeCoercion coercion, Expression value) {
     if (value.type().equals(DataType.MAP)) {
       return DeclaredTypes.Type.MAP_OBJECT;
     }
     DeclaredTypes.Type type = coercion.getDeclaredTypes().getType(value);
-    return value.type().isJson() && type.isFromMap() ? type : DeclaredTypes.Type.OTHER;
+    return hasJsonType(value) && type.isFromMap() ? type : DeclaredTypes.Type.OTHER;
   }
 
   /** Records the origin of {@code result}, a call of {@code ->} or {@code #>} on {@code source}. */
   static Expression declareEntry(TypeCoercion coercion, Expression.Call result, Expression source) {
-    boolean isEntry =
-        getOrigin(coercion, source) == DeclaredTypes.Type.MAP_OBJECT
-            && !(ExpressionSimplifier.simplifyExpression(result.arguments().getLast())
-                    instanceof Expression.Literal(List<?> steps, _)
-                && steps.size() > 1);
-    return isEntry
+    DeclaredTypes.Type origin = getOrigin(coercion, source);
+    if (!origin.isFromMap()) {
+      return result;
+    }
+    int stepCount =
+        ExpressionSimplifier.simplifyExpression(result.arguments().getLast())
+                instanceof Expression.Literal(List<?> steps, _)
+            ? steps.size()
+            : 1;
+    if (stepCount == 0) {
+      return coercion.getDeclaredTypes().declareType(result, origin);
+    }
+    return stepCount == 1 && origin == DeclaredTypes.Type.MAP_OBJECT
         ? coercion.getDeclaredTypes().declareType(result, DeclaredTypes.Type.MAP_VALUE)
         : result;
   }

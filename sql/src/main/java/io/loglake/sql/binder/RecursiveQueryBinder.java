@@ -34,7 +34,11 @@ record RecursiveQueryBinder(Binder binder, SqlWithItem item, Scope scope) {
       return queries.bindQuery(item.query, scope);
     }
     SqlCall union = (SqlCall) item.query;
-    BoundQuery anchor = queries.bindQuery(union.operand(0), scope);
+    return bindUnion(union, queries.bindQuery(union.operand(0), scope));
+  }
+
+  private BoundQuery bindUnion(SqlCall union, BoundQuery anchor) {
+    QueryBinder queries = new QueryBinder(binder);
     // Later rows may need more digits than the first ones.
     List<DataType> types =
         anchor.columns().stream()
@@ -57,6 +61,9 @@ record RecursiveQueryBinder(Binder binder, SqlWithItem item, Scope scope) {
     if (!step.relation().containsOperator(workingTable.relation()::equals)) {
       return queries.combineBranches(union, List.of(anchor, step));
     }
+    if (addMapOrigins(anchor, step) instanceof BoundQuery widenedAnchor) {
+      return bindUnion(union, widenedAnchor);
+    }
     if (isDistinct) {
       anchor.columns().forEach(JsonOperands::requireComparable);
     }
@@ -69,6 +76,26 @@ record RecursiveQueryBinder(Binder binder, SqlWithItem item, Scope scope) {
     QueryPlan stepPlan = buildPlan(step, anchor, types);
     return createTable(
         anchor.names(), anchor, types, () -> recursion.iterateRows(anchorPlan, stepPlan));
+  }
+
+  /**
+   * Returns {@code anchor} with the origins of the map values that {@code step} adds to its
+   * columns, or null if it has them. The step reads its own rows, so it must then be bound again.
+   */
+  private @Nullable BoundQuery addMapOrigins(BoundQuery anchor, BoundQuery step) {
+    TypeCoercion coercion = binder.getCoercion();
+    List<Expression> columns = new ArrayList<>(anchor.columns());
+    boolean hasChanged = false;
+    for (int index = 0; index < Math.min(columns.size(), step.columns().size()); index++) {
+      Expression column = columns.get(index);
+      DeclaredTypes.Type origin =
+          JsonOperands.findCommonOrigin(coercion, List.of(column, step.columns().get(index)));
+      if (JsonOperands.hasJsonType(column) && origin != JsonOperands.getOrigin(coercion, column)) {
+        columns.set(index, coercion.getDeclaredTypes().declareType(column, origin));
+        hasChanged = true;
+      }
+    }
+    return hasChanged ? new BoundQuery(anchor.relation(), anchor.names(), columns) : null;
   }
 
   /**
