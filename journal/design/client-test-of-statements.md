@@ -9,6 +9,7 @@ JDBC batches, savepoints and held cursors matched PostgreSQL in four driver mode
 
 `DELETE FROM d USING u WHERE k = u.k` became `EXISTS (SELECT FROM u WHERE k = u.k)`, in which `k` is `u.k`. PostgreSQL reports an ambiguous name.
 Running the join itself would produce a row id for each match, and need a grouping to remove the copies. The EXISTS form still runs, and the join is also bound, for its name errors.
+A function or LATERAL subquery in USING could read the target table in both forms. The USING list is now also bound alone, and a name that fails only there is `42P10`.
 
 ## Grouping of jsonb
 
@@ -19,8 +20,11 @@ Grouping by the equality key would show `1.5` for `1.50`. `json` stays refused, 
 
 ## Differences that remain
 
-- A function or LATERAL subquery in USING can read the target table.
 
 [Cursors](../design/cursor-lifetimes.md) had four more differences.
+||||||| parent of 813ef04c (Make regclass a type, and keep DELETE's USING list from reading the target)
+- A cancel request on an idle connection ends the cursor that was read last (`57014` at the next FETCH). PostgreSQL ignores it.
+- A cursor WITH HOLD is not evaluated at COMMIT, so its error does not undo the transaction. One declared after a savepoint still returns rows that were rolled back.
+- After JDBC closes a partly read FETCH result (a fetch size below its count), the next FETCH of that cursor is refused.
 
 Not tried: TLS, `/metrics` off loopback, and a held cursor that outlives `catalog.snapshot_retention`.

@@ -44,11 +44,18 @@ class ModificationTest {
     cluster.execute("CREATE TABLE former_members (id) AS VALUES (1)");
 
     Map.of(
-            "former_members f WHERE id = f.id", "\"id\" is ambiguous",
-            "former_members WHERE (SELECT id = 1)", "\"id\" is ambiguous",
-            "members WHERE members.id = 1", "specified more than once",
+            "former_members f WHERE id = f.id",
+            "\"id\" is ambiguous",
+            "former_members WHERE (SELECT id = 1)",
+            "\"id\" is ambiguous",
+            "members WHERE members.id = 1",
+            "specified more than once",
+            "generate_series(1, members.id)",
+            "cannot refer to the target table",
+            "former_members f, LATERAL (SELECT name) n WHERE true",
+            "cannot refer to the target table",
             "(SELECT name FROM former_members) f WHERE members.name = f.name",
-                "\"name\" does not exist")
+            "\"name\" does not exist")
         .forEach(
             (clauses, expectedMessage) ->
                 assertThatThrownBy(() -> cluster.execute("DELETE FROM members USING " + clauses))

@@ -200,7 +200,27 @@ final class ModificationPlanner {
       new Binder(environment, new ArrayList<>(binder.getParameterTypes()), null)
           .bindStatement(join);
     }
+    if (selection.usingList() instanceof SqlSelect usingList) {
+      rejectTargetReferences(usingList);
+    }
     return query;
+  }
+
+  /** Every name resolved beside the target table, so one that fails without it refers to it. */
+  private void rejectTargetReferences(SqlSelect usingList) {
+    try {
+      new Binder(environment, new ArrayList<>(binder.getParameterTypes()), null)
+          .bindStatement(usingList);
+    } catch (LogLakeException exception) {
+      if (exception.getErrorCode() != ErrorCode.UNDEFINED_TABLE
+          && exception.getErrorCode() != ErrorCode.UNDEFINED_COLUMN) {
+        throw exception;
+      }
+      throw new LogLakeException(
+          ErrorCode.INVALID_COLUMN_REFERENCE,
+          "the USING list of DELETE cannot refer to the target table: " + exception.getMessage(),
+          exception);
+    }
   }
 
   private Function<PlanRunner, Outcome> planCreateTable(Command.CreateTableAs create) {

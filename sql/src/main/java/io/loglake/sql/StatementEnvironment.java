@@ -110,6 +110,14 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   }
 
   @Override
+  public Optional<Long> findRelationOid(String name) {
+    return getSnapshot()
+        .findTable(name)
+        .map(table -> SystemTables.computeOid(table.getDefinition().tableId()))
+        .or(() -> findView(name).map(SystemTables::computeOid));
+  }
+
+  @Override
   public Optional<ViewDefinition> findView(String name) {
     transaction.checkViewRead(name);
     return ViewDirectory.findView(getLatestSnapshot(), name);

@@ -377,7 +377,7 @@ final class SystemTables {
                     new View(
                         "public",
                         view.name(),
-                        LAST_VIEW_OID - view.viewId(),
+                        computeOid(view),
                         view.columns().stream().map(ViewDefinition.ViewColumn::name).toList(),
                         view.columns().stream().map(ViewDefinition.ViewColumn::type).toList(),
                         view.queryText())),
@@ -435,10 +435,7 @@ final class SystemTables {
                                 createRow(user.name(), table.name(), computeOid(table.tableId()))),
                     views.stream()
                         .filter(view -> user.canReadView(view.viewId()))
-                        .map(
-                            view ->
-                                createRow(
-                                    user.name(), view.name(), LAST_VIEW_OID - view.viewId()))));
+                        .map(view -> createRow(user.name(), view.name(), computeOid(view)))));
   }
 
   private Stream<List<@Nullable Object>> streamColumns(StatementEnvironment environment) {
@@ -561,7 +558,11 @@ final class SystemTables {
   }
 
   /** Table ids have up to 52 bits, and an OID must fit in 31. */
-  private static long computeOid(long tableId) {
+  static long computeOid(long tableId) {
     return FIRST_TABLE_OID + tableId % 1_999_999_973L;
+  }
+
+  static long computeOid(ViewDefinition view) {
+    return LAST_VIEW_OID - view.viewId();
   }
 }

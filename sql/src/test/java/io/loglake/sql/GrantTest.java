@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -165,9 +164,14 @@ class GrantTest {
   }
 
   @Test
-  @ExpectedFailure("TS1")
   void castsAnUnreadableTableToRegclass() {
     assertThat(queryAsAnn("SELECT 'events'::regclass IS NULL")).containsExactly("f");
+    assertThat(
+            queryAsAnn(
+                "SELECT 'events'::regclass, has_table_privilege('events'::regclass, 'select')"))
+        .containsExactly("events|f");
+    String oid = fixture.queryRows("SELECT 'events'::regclass::oid").getFirst();
+    assertThat(queryAsAnn("SELECT " + oid + "::regclass")).containsExactly(oid);
   }
 
   @Test

@@ -57,15 +57,25 @@ public record DataType(
     JSONB,
     /** The one-byte {@code "char"} of PostgreSQL's catalog. */
     CHAR,
-    OID
+    OID,
+    /** This and the following are OIDs whose text is the name of a catalog object. */
+    REGCLASS,
+    REGNAMESPACE,
+    REGPROC,
+    REGTYPE
   }
 
-  private static DataType createDomain(TypeKind kind, Domain domain) {
+  public static DataType createDomain(TypeKind kind, Domain domain) {
     return new DataType(kind, 0, 0, null, false, domain);
   }
 
   public DataType removeDomain() {
     return domain == null ? this : of(kind);
+  }
+
+  /** Returns whether this is {@code regclass} or a sibling type. */
+  public boolean isOidAlias() {
+    return kind == TypeKind.BIGINT && domain != null && domain != Domain.OID;
   }
 
   public boolean isJson() {

@@ -35,7 +35,7 @@ public enum PostgresType {
   /** Returns the type that represents {@code type}, or its elements if it is an array. */
   public static PostgresType of(DataType type) {
     if (type.domain() != null) {
-      return valueOf(type.domain().name());
+      return type.isOidAlias() ? TEXT : valueOf(type.domain().name());
     }
     return switch (type.kind()) {
       case BOOLEAN -> BOOL;

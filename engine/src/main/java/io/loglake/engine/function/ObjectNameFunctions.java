@@ -48,6 +48,20 @@ public final class ObjectNameFunctions {
               .map(privilege -> privilege + " " + row.getText(1))
               .toList();
         });
+    registry.addRows(
+        "format_oid(bigint, bigint[], text[]) text",
+        row -> formatOid(row.getLong(0), row.getList(1), row.getList(2)));
+    registry.addRows(
+        "format_oid(bigint[], bigint[], text[]) text[]",
+        row -> {
+          List<?> oids = row.getList(1);
+          List<?> names = row.getList(2);
+          BatchTooLargeException.checkSize(PART_OVERHEAD_BYTES * row.getList(0).size());
+          return row.getList(0).stream()
+              .map(oid -> oid == null ? null : formatOid((Long) oid, oids, names))
+              .toList();
+        });
+    addCheck(registry, "check_object_exists", ErrorCode.UNDEFINED_OBJECT, "%s does not exist");
     addCheck(
         registry,
         "check_relation_exists",
@@ -60,6 +74,12 @@ public final class ObjectNameFunctions {
         "check_grants_visible",
         ErrorCode.INSUFFICIENT_PRIVILEGE,
         "permission denied for the grants of role \"%s\"");
+  }
+
+  /** Returns the element of {@code names} for {@code oid}; without one, the number, or - for 0. */
+  private static String formatOid(long oid, List<?> oids, List<?> names) {
+    int index = oids.indexOf(oid);
+    return index >= 0 ? String.valueOf(names.get(index)) : oid == 0 ? "-" : Long.toString(oid);
   }
 
   /** Adds {@code function(condition, name)}, which fails if the condition is false. */

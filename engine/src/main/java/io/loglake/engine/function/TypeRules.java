@@ -107,6 +107,10 @@ public final class TypeRules {
           ? DataType.MAP
           : left.isJson() && right.isJson() ? DataType.JSONB : null;
     }
+    if ((left.isOidAlias() || right.isOidAlias())
+        && (pair.contains(INTEGER) || pair.contains(BIGINT))) {
+      return left.isOidAlias() ? left : right;
+    }
     if (left.domain() != null || right.domain() != null) {
       return widenTypes(left.removeDomain(), right.removeDomain());
     }

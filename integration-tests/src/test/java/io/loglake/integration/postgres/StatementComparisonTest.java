@@ -116,15 +116,32 @@ RETURNING row_to_json(day_sales)""")
   }
 
   @Test
-  @ExpectedFailure("TS1")
   void castsACatalogTableToRegclass() {
     comparison.assertSameResults("SELECT 'pg_class'::regclass IS NULL");
   }
 
   @Test
-  @ExpectedFailure("TS1")
   void showsARegclassAsItsName() {
     comparison.assertSameResults("SELECT concat('day_sales'::regclass)");
+  }
+
+  @Test
+  void convertsOidAliasesLikePostgres() {
+"""
+SELECT 'day_sales'::regclass, to_regclass('day_sales'), 'pg_catalog.pg_class'::regclass, 'pg_class'::regclass::oid, 'information_schema.tables'::regclass
+SELECT name::regclass::oid FROM unnest('{pg_am,pg_attrdef,pg_attribute,pg_auth_members,pg_collation,pg_constraint,pg_database,pg_depend,pg_description,pg_enum,pg_extension,pg_index,pg_inherits,pg_namespace,pg_opclass,pg_policy,pg_proc,pg_publication,pg_publication_namespace,pg_publication_rel,pg_range,pg_rewrite,pg_sequence,pg_statistic_ext,pg_tablespace,pg_trigger,pg_type}'::text[]) name ORDER BY 1
+SELECT 0::regclass, '-'::regclass::oid, 7::regclass, '1259'::regclass, NULL::regclass, pg_typeof(1259::regclass)::text
+SELECT r, r::text, r || '!', format('%s %I', r, r), concat_ws(',', r, 1), r::varchar(4), coalesce(r, 0), nullif(r, 0::regclass), r::int FROM (SELECT 1259::regclass) t (r)
+SELECT r FROM (VALUES ('pg_class'::regclass), ('pg_type'::regclass), ('pg_am'::regclass)) t (r) ORDER BY r
+SELECT min(r), array_agg(r ORDER BY r), array_to_string(array_agg(r ORDER BY r), ' '), count(DISTINCT r) FROM (VALUES (1259::regclass), (1247), (NULL)) t (r)
+SELECT attrelid::regclass, count(*) > 0 FROM pg_attribute WHERE attrelid::regclass = 'day_sales'::regclass GROUP BY 1
+SELECT attrelid::regclass::text FROM pg_attribute WHERE attrelid = 'day_sales'::regclass GROUP BY attrelid::regclass::text
+SELECT upper(attrelid::regclass::text) FROM pg_attribute WHERE attrelid = 'day_sales'::regclass GROUP BY attrelid
+SELECT 'pg_class'::regclass UNION SELECT 1259::regclass
+SELECT 'int'::regtype, 'pg_catalog.int8[]'::regtype, 'VARCHAR(3)'::regtype::oid, 25::regtype, 'public'::regnamespace, 'array_in'::regproc
+"""
+        .lines()
+        .forEach(comparison::assertSameResults);
   }
 
   @Test

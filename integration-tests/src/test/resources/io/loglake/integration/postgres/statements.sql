@@ -264,6 +264,8 @@ SELECT parse_ident('a b') -- error
 SELECT parse_ident('a.1', false) -- error
 -- Names of relations, roles and privileges
 SELECT 'missing_table'::regclass -- error
+SELECT 'pg_missing'::regclass -- error
+SELECT 'missing_type'::regtype -- error
 SELECT pg_table_size('missing_table') -- error
 SELECT to_regclass('missing_table'), 'Public."day_sales"'::regclass = 'DAY_SALES'::regclass
 SELECT has_table_privilege('missing_table', 'SELECT') -- error

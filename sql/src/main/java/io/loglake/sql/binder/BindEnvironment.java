@@ -28,6 +28,9 @@ public interface BindEnvironment {
   /** Returns the names of the tables and views that the user may read. */
   List<String> listRelationNames();
 
+  /** Returns the OID of a table or view, also of one that the user may not read. */
+  Optional<Long> findRelationOid(String name);
+
   /**
    * Returns the transaction's changes to the rows of a table. Throws if its uncommitted DDL may
    * affect the table.

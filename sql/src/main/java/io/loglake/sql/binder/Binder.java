@@ -27,6 +27,7 @@ public final class Binder {
   private final TypeCoercion coercion;
 
   private final CommonTables commonTables;
+  private final UnlistedRelations unlistedRelations;
   private @Nullable RelationResolver viewResolver;
   private int depth;
   private boolean setsParameter;
@@ -41,12 +42,17 @@ public final class Binder {
       @Nullable List<@Nullable Object> parameterValues) {
     this.environment = environment;
     commonTables = new CommonTables(environment);
+    unlistedRelations = new UnlistedRelations(environment);
     coercion =
         new TypeCoercion(
             parameterTypes, parameterValues, environment, allocator.getDeclaredTypes());
   }
 
   public BoundQuery bindStatement(SqlNode query) {
+    return ObjectIdentifiers.formatOutputs(this, bindRootQuery(query));
+  }
+
+  private BoundQuery bindRootQuery(SqlNode query) {
     BoundQuery bound = new QueryBinder(this).bindQuery(query, Scope.ROOT);
     return new BoundQuery(
         commonTables.replaceStoredTables(bound.relation()), bound.names(), bound.columns());
@@ -81,7 +87,7 @@ public final class Binder {
     RelationResolver outerResolver = viewResolver;
     viewResolver = resolver;
     try {
-      return bindStatement(((Command.Query) StatementParser.parseStatement(queryText)).tree());
+      return bindRootQuery(((Command.Query) StatementParser.parseStatement(queryText)).tree());
     } finally {
       viewResolver = outerResolver;
     }
@@ -89,6 +95,10 @@ public final class Binder {
 
   BindEnvironment getEnvironment() {
     return environment;
+  }
+
+  UnlistedRelations getUnlistedRelations() {
+    return unlistedRelations;
   }
 
   CommonTables getCommonTables() {

@@ -70,6 +70,14 @@ final class BuiltinDefinitions {
                         table.group(2).replaceAll("(\\w+) ([\\w\\[\\]]+)", "NULL::$2 AS $1")));
   }
 
+  /** Returns the qualified names of the views, sorted. */
+  static List<String> listViewNames() {
+    return DEFINITIONS.keySet().stream()
+        .filter(name -> name.matches("\\w+\\.\\w+"))
+        .sorted()
+        .toList();
+  }
+
   static Optional<BoundQuery> bindView(Binder binder, String qualifiedName) {
     return Optional.ofNullable(DEFINITIONS.get(qualifiedName))
         .map(

@@ -1,14 +1,11 @@
 package io.loglake.sql.binder;
 
-import io.loglake.core.ErrorCode;
-import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.engine.plan.Expression;
 import io.loglake.sql.parser.PostgresOperators;
 import io.loglake.sql.parser.TypeNames;
 import io.loglake.sql.plan.DeclaredTypes;
-import java.util.List;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -42,12 +39,11 @@ final class CastBinder {
     String typeName = getTypeName(call).replace(TypeNames.TRY_PREFIX, "");
     DataType type = TypeNames.resolveType(typeName);
 
-    if (type.equals(DataType.VARCHAR) && getTypeName(call.operand(0)).startsWith("reg")) {
-      return bindObjectName(
-          getTypeName(call.operand(0)), expressions.bindExpression(call.operand(0)));
-    }
-
+    ObjectIdentifiers identifiers = new ObjectIdentifiers(expressions);
     Expression value = expressions.bindExpression(call.operand(0));
+    if (ObjectIdentifiers.isTextual(type)) {
+      value = identifiers.formatName(value);
+    }
     if (type.equals(DataType.JSON) && value.type().equals(DataType.MAP)) {
       // Clients see a map as json already.
       return value;
@@ -58,16 +54,8 @@ final class CastBinder {
     if (type.equals(DataType.INTERVAL) || type.kind() == TypeKind.TIMESTAMP) {
       return new TemporalBinder(expressions).bindCast(value, typeName);
     }
-    if (typeName.startsWith("reg") && !typeName.endsWith("[]")) {
-      // As a result, an object identifier shows as its name; a name is cast in order to compare it
-      // with identifiers.
-      return value.type().equals(DataType.VARCHAR)
-          ? BuiltinDefinitions.bindFunction(
-                  expressions,
-                  typeName.equals("regclass") ? "regclassin" : "to_" + typeName,
-                  List.of(value))
-              .orElseThrow(() -> BindErrors.createUnsupportedError(call, "a cast to " + typeName))
-          : bindObjectName(typeName, value);
+    if (type.isOidAlias()) {
+      return identifiers.bindCast(value, type);
     }
     return NarrowTypes.applyLimits(
         coercion, coercion.castExpression(value, type.widenToMicros()), typeName);
@@ -88,17 +76,6 @@ final class CastBinder {
         new Expression.Literal(null, type),
         new Expression.Literal(
             expressions.binder().getEnvironment().getTimeZone().getId(), DataType.VARCHAR));
-  }
-
-  private Expression bindObjectName(String typeName, Expression identifier) {
-    return identifier.type().equals(DataType.VARCHAR)
-        ? identifier
-        : BuiltinDefinitions.bindFunction(expressions, typeName + "out", List.of(identifier))
-            .orElseThrow(
-                () ->
-                    new LogLakeException(
-                        ErrorCode.FEATURE_NOT_SUPPORTED,
-                        "a cast to " + typeName + " is not supported"));
   }
 
   /** Returns the target of a cast, or an empty string for any other node. */

@@ -282,7 +282,7 @@ record ExpressionBinder(
   }
 
   private Expression bindOperator(String function, SqlCall call) {
-    return getCoercion().createCall(function, bindExpressions(call.getOperandList()));
+    return new ObjectIdentifiers(this).createCall(function, bindExpressions(call.getOperandList()));
   }
 
   /** Walks a left-deep chain iteratively, because generated queries have thousands of terms. */

@@ -6,7 +6,6 @@ import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.FunctionCatalog;
 import io.loglake.engine.aggregate.FunnelMode;
-import io.loglake.engine.function.ObjectNameFunctions;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
@@ -87,6 +86,7 @@ final class FunctionBinder {
 
   private final ExpressionBinder expressions;
   private final TypeCoercion coercion;
+  private final ObjectIdentifiers identifiers;
 
   /** The first argument of the {@code max_by} or {@code min_by} that this instance has bound. */
   private @Nullable Expression packedValue;
@@ -94,6 +94,7 @@ final class FunctionBinder {
   FunctionBinder(ExpressionBinder expressions) {
     this.expressions = expressions;
     coercion = expressions.getCoercion();
+    identifiers = new ObjectIdentifiers(expressions);
   }
 
   /** Returns the name of a function without its schema. */
@@ -202,37 +203,25 @@ final class FunctionBinder {
                   .bindExtract(
                       requireText(arguments.getFirst(), name).orElse(""), arguments.getLast());
           case "date_bin/3" -> new TemporalBinder(expressions).bindDateBin(arguments);
-          case "relation_exists/1" -> bindRelationTest(arguments.getFirst());
-          case "nullif/2" -> bindNullIf(arguments.getFirst(), arguments.getLast());
+          case "find_named_relation/1" ->
+              expressions.binder().getUnlistedRelations().bindOid(arguments.getFirst());
+          case "list_unlisted_oids/0" -> expressions.binder().getUnlistedRelations().bindOids();
+          case "list_unlisted_names/0" -> expressions.binder().getUnlistedRelations().bindNames();
+          case "nullif/2" ->
+              bindNullIf(
+                  identifiers.removeAlias(arguments.getFirst()),
+                  identifiers.removeAlias(arguments.getLast()));
           case "position/2" -> coercion.createCall("strpos", arguments);
           case "date/1" -> coercion.castExpression(arguments.getFirst(), DataType.DATE);
           default ->
               FunctionCatalog.listScalarNames().contains(name) && !INTERNAL_FUNCTIONS.contains(name)
-                  ? coercion.createCall(name, arguments)
+                  ? identifiers.createCall(name, arguments)
                   : BuiltinDefinitions.bindFunction(expressions, name, arguments)
                       .orElseThrow(() -> createUndefinedFunctionError(name, "function", node));
         };
     return SESSION_FUNCTIONS.contains(name)
         ? BoundExpressions.createStatementValue(coercion, name, result)
         : result;
-  }
-
-  /**
-   * Also finds a table or view that the user may not read. It is NULL unless {@code name} is
-   * constant.
-   */
-  private Expression bindRelationTest(Expression name) {
-    if (!(ExpressionSimplifier.simplifyExpression(name) instanceof Literal(String text, _))) {
-      return Predicates.UNKNOWN;
-    }
-    BindEnvironment environment = expressions.binder().getEnvironment();
-    String qualifiedName = ObjectNameFunctions.qualifyRelationName(text);
-    String tableName = qualifiedName.substring(qualifiedName.indexOf('.') + 1);
-    return qualifiedName.startsWith("public.")
-            && (environment.getSnapshot().findTable(tableName).isPresent()
-                || environment.findView(tableName).isPresent())
-        ? Predicates.TRUE
-        : Predicates.FALSE;
   }
 
   private String formatTypeName(Expression value) {
@@ -347,6 +336,9 @@ final class FunctionBinder {
           coercion.unifyTypes(List.of(values.getFirst(), values.getLast()));
       values.set(0, valueAndDefault.getFirst());
       values.set(2, valueAndDefault.getLast());
+    }
+    if (name.equals("min") || name.equals("max")) {
+      values.replaceAll(identifiers::removeAlias);
     }
     if (KEYED_AGGREGATES.contains(name) && values.size() == 2) {
       values.replaceAll(value -> coercion.assignType(value, DataType.VARCHAR));

@@ -212,6 +212,7 @@ final class TypeCoercion {
   }
 
   Expression castExpression(Expression expression, DataType type) {
+    ObjectIdentifiers.checkImplicitCast(expression, type);
     if (declaredTypes.hasType(expression, DeclaredTypes.Type.REAL)) {
       return castRealParameter(expression, type);
     }

@@ -122,8 +122,9 @@ public sealed interface Command {
    * @param query has the table and the condition, and a placeholder as its select list
    * @param usingJoin the same condition over a join of the table and the USING list, or null
    *     without USING
+   * @param usingList a query over the USING list alone, or null without USING
    */
-  record Selection(SqlSelect query, @Nullable SqlSelect usingJoin) {}
+  record Selection(SqlSelect query, @Nullable SqlSelect usingJoin, @Nullable SqlSelect usingList) {}
 
   /** DELETE. */
   record Delete(String tableName, Selection selection) implements Modification {}

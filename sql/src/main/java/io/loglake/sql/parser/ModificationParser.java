@@ -98,14 +98,18 @@ final class ModificationParser {
       if (!cursor.isAtEnd() && !cursor.peekLexeme(0).matches("where")) {
         throw cursor.createSyntaxError();
       }
-      return new Command.Selection(parseSelect(List.of(target, readDeleteClauses())), null);
+      return new Command.Selection(parseSelect(List.of(target, readDeleteClauses())), null, null);
     }
     List<Lexeme> comma = createSyntax(",");
-    List<Lexeme> subqueryStart = createSyntax("where", "exists", "(", "select", "true", "from");
+    List<Lexeme> subqueryStart = createSyntax("where", "exists", "(");
+    List<Lexeme> selectStart = createSyntax("select", "true", "from");
     List<Lexeme> clauses = readDeleteClauses();
+    SqlSelect usingList = parseSelect(List.of(selectStart, clauses));
+    usingList.setWhere(null);
     return new Command.Selection(
-        parseSelect(List.of(target, subqueryStart, clauses, createSyntax(")"))),
-        parseSelect(List.of(target, comma, clauses)));
+        parseSelect(List.of(target, subqueryStart, selectStart, clauses, createSyntax(")"))),
+        parseSelect(List.of(target, comma, clauses)),
+        usingList);
   }
 
   private SqlSelect parseSelect(List<List<Lexeme>> parts) {

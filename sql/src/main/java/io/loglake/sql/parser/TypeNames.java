@@ -3,6 +3,7 @@ package io.loglake.sql.parser;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
 import io.loglake.sql.parser.Lexeme.Kind;
 import java.util.List;
 import java.util.Map;
@@ -173,7 +174,11 @@ public final class TypeNames {
       case "int2", "int4" -> DataType.INTEGER;
       case "oid" -> DataType.OID;
       case "char" -> DataType.CHAR;
-      case "int8", "regclass", "regtype", "regnamespace", "regproc", "regrole" -> DataType.BIGINT;
+      case "int8" -> DataType.BIGINT;
+      case "regclass", "regnamespace", "regproc", "regtype" ->
+          DataType.createDomain(
+              TypeKind.BIGINT,
+              DataType.Domain.valueOf(getBaseName(typeName).toUpperCase(java.util.Locale.ROOT)));
       case "float4", "float8" -> DataType.DOUBLE;
       case "numeric" -> {
         List<Integer> modifiers = getModifiers(typeName);
@@ -200,6 +205,7 @@ public final class TypeNames {
           "xml",
           "bit",
           "point",
+          "regrole",
           "serial",
           "bigserial",
           "tsvector" ->

@@ -141,33 +141,64 @@ CREATE FUNCTION format_type(type_oid, modifier) AS
       THEN 'numeric(' || (modifier::int - 4) / 65536 || ',' || (modifier::int - 4) % 65536 || ')'
     WHEN type_oid = 1114 AND modifier::int >= 0 THEN 'timestamp(' || modifier || ') without time zone'
     WHEN type_oid = 1184 AND modifier::int >= 0 THEN 'timestamp(' || modifier || ') with time zone'
-    ELSE regtypeout(type_oid) END;
+    ELSE (SELECT display_name FROM pg_catalog.pg_type WHERE oid = type_oid) END;
+
+-- A cast of text to regX calls regXin, and a conversion of regX to text calls regXout.
+CREATE FUNCTION parse_oid(kind, object_name, object_oid) AS
+  CASE WHEN object_name ~ '^[0-9]+$' THEN try_cast(object_name AS bigint)
+    WHEN object_name = '-' THEN 0
+    WHEN CASE kind WHEN 'relation' THEN check_relation_exists(object_oid IS NOT NULL, object_name)
+      ELSE check_object_exists(object_oid IS NOT NULL, kind || ' "' || object_name || '"') END
+      THEN object_oid::bigint END;
+CREATE FUNCTION regtypein(type_name) AS parse_oid('type', type_name, to_regtype(type_name));
 CREATE FUNCTION regtypeout(type_oid) AS
-  (SELECT display_name FROM pg_catalog.pg_type WHERE oid = type_oid);
+  format_oid(type_oid, (SELECT array_agg(oid ORDER BY oid) FROM pg_catalog.type_names),
+    (SELECT array_agg(display_name ORDER BY oid) FROM pg_catalog.type_names));
 CREATE FUNCTION to_regtype(type_name) AS
-  (SELECT oid FROM pg_catalog.pg_type WHERE type_name IN (typname, display_name));
+  (SELECT oid FROM pg_catalog.type_names WHERE normalize_type_name(type_name) IN (typname, display_name, element_name || '[]'))::regtype;
+CREATE FUNCTION normalize_type_name(type_name) AS
+  regexp_replace(regexp_replace(regexp_replace(regexp_replace(regexp_replace(
+    lower(trim(type_name)), '^int($|\[)', 'int4\1'), '^decimal', 'numeric'), '^float($|\[)', 'float8\1'),
+    '^pg_catalog\.', ''), ' *\([0-9, ]+\)', '');
+-- psql's \df names the type trigger.
+CREATE VIEW pg_catalog.type_names AS
+SELECT oid, typname, display_name, CASE WHEN typelem <> 0 THEN substr(typname, 2) END AS element_name
+FROM pg_catalog.pg_type UNION ALL SELECT 2279::oid, 'trigger', 'trigger', NULL;
+CREATE FUNCTION regnamespacein(namespace_name) AS
+  parse_oid('schema', namespace_name, to_regnamespace(namespace_name));
 CREATE FUNCTION regnamespaceout(namespace_oid) AS
-  (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = namespace_oid);
+  format_oid(namespace_oid, (SELECT array_agg(oid ORDER BY oid) FROM pg_catalog.pg_namespace),
+    (SELECT array_agg(nspname ORDER BY oid) FROM pg_catalog.pg_namespace));
 CREATE FUNCTION to_regnamespace(namespace_name) AS
-  (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = namespace_name);
+  (SELECT oid FROM pg_catalog.pg_namespace
+   WHERE 'public.' || nspname = qualify_relation_name(namespace_name))::regnamespace;
+CREATE FUNCTION regprocin(function_name) AS parse_oid('stored function', function_name, to_regproc(function_name));
+CREATE FUNCTION regprocout(function_oid) AS format_oid(function_oid, ARRAY[750], ARRAY['array_in']);
+CREATE FUNCTION to_regproc(function_name) AS
+  (CASE WHEN function_name IN ('array_in', 'pg_catalog.array_in') THEN 750 END)::regproc;
+CREATE FUNCTION regclassin(class_name) AS parse_oid('relation', class_name, to_regclass(class_name));
 CREATE FUNCTION regclassout(class_oid) AS
-  (SELECT CASE schema_name WHEN 'public' THEN '' ELSE schema_name || '.' END || quote_ident(table_name)
-   FROM system.relations WHERE table_oid = class_oid);
+  format_oid(class_oid,
+    (SELECT array_agg(table_oid ORDER BY table_oid) FROM system.relations) || list_unlisted_oids(),
+    (SELECT array_agg(CASE schema_name WHEN 'public' THEN '' ELSE schema_name || '.' END || quote_ident(table_name)
+       ORDER BY table_oid) FROM system.relations) || list_unlisted_names());
 CREATE FUNCTION to_regclass(class_name) AS
+  coalesce(find_listed_oid(class_name), nullif(find_named_relation(class_name), 0),
+    element_at(list_unlisted_oids(), array_position(list_unlisted_names(),
+      regexp_replace(qualify_relation_name(class_name), '^(public|pg_catalog)\.pg_', 'pg_'))))::regclass;
+CREATE FUNCTION find_listed_oid(class_name) AS
   (SELECT table_oid FROM system.relations WHERE schema_name || '.' || table_name = qualify_relation_name(class_name));
--- The tables of pg_catalog, and those that the user may not read, exist but have no identifier.
-CREATE FUNCTION regclassin(class_name) AS
+-- This is NULL for the tables of pg_catalog, and for those that the user may not read.
+CREATE FUNCTION get_listed_oid(class_name) AS
   CASE WHEN class_name ~ '^[0-9]+$' THEN try_cast(class_name AS bigint)::oid
-    ELSE coalesce(to_regclass(class_name), CASE WHEN check_relation_exists(
-      is_catalog_name(class_name) OR coalesce(relation_exists(class_name), is_role(current_user, 'restricted')),
+    ELSE coalesce(find_listed_oid(class_name), CASE WHEN check_relation_exists(
+      is_catalog_name(class_name) OR coalesce(find_named_relation(class_name) <> 0, is_role(current_user, 'restricted')),
       class_name) THEN NULL::oid END) END;
 CREATE FUNCTION is_catalog_name(class_name) AS
   qualify_relation_name(class_name) ~ '^((public|pg_catalog)\.pg_|information_schema\.)';
 -- The subqueries of these functions are uncorrelated, so they become constants and add no joins.
 CREATE FUNCTION is_role(role_name, kind_pattern) AS
   array_contains((SELECT coalesce(array_agg(user_name), '{}') FROM system.users WHERE role LIKE kind_pattern), role_name);
-CREATE FUNCTION to_regproc(function_name) AS
-  (CASE WHEN function_name IN ('array_in', 'pg_catalog.array_in') THEN 750 END)::oid;
 
 -- Tables of the schema public have identifiers from 16384 on.
 CREATE FUNCTION pg_table_is_visible(class_oid) AS class_oid >= 16384;
@@ -179,7 +210,7 @@ CREATE FUNCTION pg_get_userbyid(role_oid) AS
   (SELECT rolname FROM pg_catalog.pg_roles WHERE oid = role_oid);
 CREATE FUNCTION pg_encoding_to_char(encoding) AS CASE encoding WHEN 6 THEN 'UTF8' ELSE '' END;
 CREATE FUNCTION pg_table_size(class) AS
-  get_table_size(regclassin(class::text));
+  get_table_size(get_listed_oid(class::text));
 CREATE FUNCTION get_table_size(class_oid) AS
   CASE WHEN class_oid IS NOT NULL THEN (SELECT size_bytes FROM system.tables WHERE table_oid = class_oid) END;
 CREATE FUNCTION pg_relation_size(class) AS pg_table_size(class);
@@ -192,7 +223,7 @@ CREATE FUNCTION has_table_privilege(grantee, object, privileges) AS
   has_relation_privilege(
     coalesce(element_at((SELECT array_agg(rolname ORDER BY oid) FROM pg_catalog.pg_roles), try_cast(grantee::text AS int) - 9),
       grantee::text),
-    object::text, regclassin(object::text), parse_table_privileges(privileges));
+    object::text, get_listed_oid(object::text), parse_table_privileges(privileges));
 CREATE FUNCTION has_relation_privilege(role_name, class_name, class_oid, privileges) AS
   CASE WHEN class_name IS NULL OR privileges IS NULL OR check_role_exists(is_role(role_name, '%'), role_name) IS NULL
       OR NOT array_contains((SELECT array_agg(table_oid) FROM system.relations), class_oid) THEN NULL
