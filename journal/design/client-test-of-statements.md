@@ -18,13 +18,6 @@ Grouping by the equality key would show `1.5` for `1.50`. `json` stays refused, 
 
 [http-and-iceberg-contracts.md](http-and-iceberg-contracts.md) and [funnel-chart-roles.md](funnel-chart-roles.md) have the other two finds.
 
-## Differences that remain
-
-
 [Cursors](../design/cursor-lifetimes.md) had four more differences.
-||||||| parent of 813ef04c (Make regclass a type, and keep DELETE's USING list from reading the target)
-- A cancel request on an idle connection ends the cursor that was read last (`57014` at the next FETCH). PostgreSQL ignores it.
-- A cursor WITH HOLD is not evaluated at COMMIT, so its error does not undo the transaction. One declared after a savepoint still returns rows that were rolled back.
-- After JDBC closes a partly read FETCH result (a fetch size below its count), the next FETCH of that cursor is refused.
 
 Not tried: TLS, `/metrics` off loopback, and a held cursor that outlives `catalog.snapshot_retention`.
