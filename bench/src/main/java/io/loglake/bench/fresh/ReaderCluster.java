@@ -252,11 +252,6 @@ final class ReaderCluster implements AutoCloseable {
     }
 
     @Override
-    public Set<String> listNewestPaths() {
-      return Set.of();
-    }
-
-    @Override
     public Optional<String> findProperty(String key) {
       return Optional.empty();
     }
