@@ -113,8 +113,8 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   public Optional<Long> findRelationOid(String name) {
     return getSnapshot()
         .findTable(name)
-        .map(table -> SystemTables.computeOid(table.getDefinition().tableId()))
-        .or(() -> findView(name).map(SystemTables::computeOid));
+        .map(table -> CatalogTables.computeOid(table.getDefinition().tableId()))
+        .or(() -> findView(name).map(CatalogTables::computeOid));
   }
 
   @Override

@@ -76,6 +76,18 @@ final class LexemeCursor {
     return expectKind(peekLexeme(0).kind() == Kind.WORD ? Kind.WORD : Kind.QUOTED_IDENTIFIER);
   }
 
+  /** Reads the value of a parameter or an option: a number, a string or an identifier. */
+  String expectValue() {
+    if (acceptSyntax("-")) {
+      return "-" + expectKind(Kind.NUMBER);
+    }
+    if (acceptSyntax("+")) {
+      return expectKind(Kind.NUMBER);
+    }
+    Kind kind = peekLexeme(0).kind();
+    return kind == Kind.STRING || kind == Kind.NUMBER ? expectKind(kind) : expectIdentifier();
+  }
+
   /** Reads one or more identifiers with {@code separator} between them. */
   List<String> expectIdentifiers(String separator) {
     List<String> names = new ArrayList<>();

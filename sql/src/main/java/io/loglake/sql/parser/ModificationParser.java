@@ -24,16 +24,16 @@ final class ModificationParser {
           "except");
 
   private final LexemeCursor cursor;
-  private final CommandParser commands;
+  private final DefinitionParser definitions;
 
   ModificationParser(LexemeCursor cursor) {
     this.cursor = cursor;
-    commands = new CommandParser(cursor);
+    definitions = new DefinitionParser(cursor);
   }
 
   Command parseInsert() {
     cursor.expectSyntax("into");
-    String tableName = commands.parseTableName();
+    String tableName = definitions.parseTableName();
     List<String> columnNames = parseColumnNames();
     rejectUnsupportedClauses();
     return new Command.Insert(tableName, columnNames, StatementParser.parseQuery(cursor));
@@ -42,7 +42,8 @@ final class ModificationParser {
   /** Starts after the table's name. */
   Command parseCreateTableAs(String name, boolean ifNotExists) {
     List<String> columnNames = parseColumnNames();
-    Map<String, String> options = cursor.acceptSyntax("with") ? commands.parseOptions() : Map.of();
+    Map<String, String> options =
+        cursor.acceptSyntax("with") ? definitions.parseOptions() : Map.of();
     cursor.expectSyntax("as");
     rejectUnsupportedClauses();
     return new Command.CreateTableAs(
@@ -54,7 +55,7 @@ final class ModificationParser {
     List<String> tableNames = new ArrayList<>();
     do {
       cursor.acceptSyntax("only");
-      tableNames.add(commands.parseTableName());
+      tableNames.add(definitions.parseTableName());
     } while (cursor.acceptSyntax(","));
     // No table has a sequence or a foreign key.
     if (!cursor.acceptSyntax("restart", "identity")) {
@@ -73,7 +74,7 @@ final class ModificationParser {
     int nameStart = cursor.peekLexeme(0).start();
     List<Lexeme> query = new ArrayList<>(createSyntax("select", "true", "from"));
     boolean isRejected = cursor.acceptSyntax("system", ".", "rejected_records");
-    String tableName = isRejected ? "rejected_records" : commands.parseTableName();
+    String tableName = isRejected ? "rejected_records" : definitions.parseTableName();
     query.addAll(createSyntax(isRejected ? "system" : "public", "."));
     query.add(
         new Lexeme(Kind.QUOTED_IDENTIFIER, tableName, nameStart, cursor.peekLexeme(-1).end()));
