@@ -12,6 +12,8 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.PortalCommand;
+import io.loglake.sql.parser.SqlException;
 import io.loglake.sql.parser.StatementParser;
 import io.loglake.sql.plan.PlanBuilder;
 import io.loglake.sql.plan.QueryPlan;

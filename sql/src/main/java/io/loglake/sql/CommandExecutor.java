@@ -5,6 +5,7 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.SqlException;
 import io.loglake.sql.parser.StatementParser;
 import java.time.ZoneOffset;
 import java.util.List;

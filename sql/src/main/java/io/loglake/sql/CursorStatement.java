@@ -1,6 +1,7 @@
 package io.loglake.sql;
 
 import io.loglake.core.type.DataType;
+import io.loglake.sql.parser.PortalCommand;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

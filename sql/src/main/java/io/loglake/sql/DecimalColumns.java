@@ -11,6 +11,7 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.plan.Expression;
 import io.loglake.sql.binder.BoundQuery;
+import io.loglake.sql.parser.SqlException;
 import io.loglake.sql.plan.AggregateFunction;
 import io.loglake.sql.plan.Relation;
 import java.math.BigDecimal;

@@ -14,6 +14,7 @@ import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.binder.InsertBinder;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.SqlException;
 import io.loglake.sql.plan.DeclaredTypes;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -3,6 +3,7 @@ package io.loglake.sql;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.sql.parser.PortalCommand;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;

@@ -8,6 +8,7 @@ import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -9,6 +9,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.security.ScramVerifier;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.SqlException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;

@@ -8,6 +8,7 @@ import io.loglake.core.table.TableDefinition;
 import io.loglake.sql.binder.ViewAnalyzer;
 import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.SqlException;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;

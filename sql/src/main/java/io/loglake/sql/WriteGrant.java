@@ -5,6 +5,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableWrite;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.SqlException;
 import io.loglake.sql.parser.StatementParser;
 import java.util.Set;
 import java.util.stream.Collectors;

@@ -3,6 +3,7 @@ package io.loglake.sql;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
+import io.loglake.sql.parser.SqlException;
 import java.util.List;
 import java.util.stream.IntStream;
 

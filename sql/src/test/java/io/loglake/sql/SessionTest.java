@@ -16,6 +16,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.Vectors;
+import io.loglake.sql.parser.SqlException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;

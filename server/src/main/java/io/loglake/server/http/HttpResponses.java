@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
-import io.loglake.sql.SqlException;
+import io.loglake.sql.parser.SqlException;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;

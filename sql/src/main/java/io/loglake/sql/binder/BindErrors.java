@@ -2,7 +2,7 @@ package io.loglake.sql.binder;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.sql.SqlException;
+import io.loglake.sql.parser.SqlException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Locale;

@@ -11,7 +11,7 @@ import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
-import io.loglake.sql.SqlException;
+import io.loglake.sql.parser.SqlException;
 import io.loglake.sql.parser.TypeNames;
 import io.loglake.sql.plan.AggregateFunction;
 import io.loglake.sql.plan.DeclaredTypes;

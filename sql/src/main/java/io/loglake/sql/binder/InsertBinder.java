@@ -8,7 +8,7 @@ import io.loglake.core.type.TypeKind;
 import io.loglake.engine.FunctionCatalog;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
-import io.loglake.sql.SqlException;
+import io.loglake.sql.parser.SqlException;
 import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.ScalarExpressions;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
-import io.loglake.sql.SqlException;
+import io.loglake.sql.parser.SqlException;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;

@@ -2,7 +2,6 @@ package io.loglake.sql.parser;
 
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.type.DataType;
-import io.loglake.sql.PortalCommand;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.loglake.sql.parser;
 
-import io.loglake.sql.PortalCommand;
 import java.util.Set;
 
 /** Parses DECLARE, FETCH and MOVE after their first word. */

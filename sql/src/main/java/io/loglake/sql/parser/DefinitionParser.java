@@ -5,7 +5,6 @@ import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
-import io.loglake.sql.SqlException;
 import io.loglake.sql.parser.Lexeme.Kind;
 import java.time.ZoneOffset;
 import java.util.ArrayList;

@@ -2,7 +2,6 @@ package io.loglake.sql.parser;
 
 import com.google.common.base.Ascii;
 import io.loglake.core.ErrorCode;
-import io.loglake.sql.SqlException;
 import io.loglake.sql.parser.Lexeme.Kind;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;

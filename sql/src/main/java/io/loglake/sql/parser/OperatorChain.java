@@ -1,7 +1,6 @@
 package io.loglake.sql.parser;
 
 import io.loglake.core.ErrorCode;
-import io.loglake.sql.SqlException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -2,7 +2,6 @@ package io.loglake.sql.parser;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.sql.SqlException;
 import io.loglake.sql.parser.Lexeme.Kind;
 import io.loglake.sql.parser.generated.ParseException;
 import io.loglake.sql.parser.generated.PostgresParser;

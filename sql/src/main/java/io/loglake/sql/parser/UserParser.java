@@ -2,7 +2,6 @@ package io.loglake.sql.parser;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.config.Units;
-import io.loglake.sql.SqlException;
 import io.loglake.sql.parser.Lexeme.Kind;
 import java.util.function.ToLongFunction;
 

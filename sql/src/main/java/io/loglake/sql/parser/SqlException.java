@@ -1,4 +1,4 @@
-package io.loglake.sql;
+package io.loglake.sql.parser;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;

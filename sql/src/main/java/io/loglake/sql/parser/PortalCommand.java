@@ -1,4 +1,4 @@
-package io.loglake.sql;
+package io.loglake.sql.parser;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
