@@ -27,3 +27,4 @@ unchecked, because it needs an uncommitted read.
 correct rows on one and three Kafka nodes, but a flip in the version field stalled the only node and kept it from starting (N173).
 
 **Later.** Read-ahead and a stop were added by [source-positions.md](../design/source-positions.md).
+Closed there by a search for every marker.

@@ -40,3 +40,4 @@ RESUME INGEST and showed only the listed limit after it, and an intact transacti
 exactly through a writer and a broker kill.
 
 **Later.** The trimmed batch is closed, and the lowered one stays open; see [source-positions.md](../design/source-positions.md).
+That entry shows why it has no fix.

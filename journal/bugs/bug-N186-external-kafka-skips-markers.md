@@ -15,3 +15,4 @@ reader could tell.
 **Cost.** None.
 
 **Later.** "No trace" is wrong for a producer whose epoch rises with each transaction; see [source-positions.md](../design/source-positions.md).
+That entry shows why the rest has no fix.

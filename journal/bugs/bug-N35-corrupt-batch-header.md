@@ -43,3 +43,4 @@ transaction log was not repaired and lost a committed record.
 after a broker restart a flip in the last batch skipped or repeated records (N149); three external replicas and one bundled node passed that case.
 
 **Later.** Narrowed by [source-positions.md](../design/source-positions.md).
+That entry shows why the rest has no fix.

@@ -36,8 +36,10 @@ interrupted on e72d234, the one stopped with Ctrl-C had one, and its only remedy
 The migration therefore reads that transaction's outcome from the old consumer group offset, with one admin call, and refuses only
 if the offset has expired or is ahead of the state (a restore). After the upgrade, all three ended with 3,000,000 distinct rows.
 
-For such a state N205 remains: if Kafka lost its unsaved records without stopping a partition, the offsets still pass. The state has
-no start offsets or content to check.
+Those offsets still pass if Kafka lost unsaved records without stopping a partition (N205). The first version gave up, because the state has
+no start offsets or content. But the file is at hand: `SentRecordCheck` converts its sent records, and requires an equal row for each below the end
+offsets, and one at each partition's last offset. That is one scan of the table, within the file's time range if it has a `time_column`, and 12 bytes for
+each record. Rows that expired or were deleted, or an added column that the file has, give a false refusal.
 
 ## A copy that ends within its first record (N30)
 
@@ -49,7 +51,8 @@ an error, so `RecordOutline` keeps a hash of all that precedes that cell, and it
 object, which is never a row, so it needs only the length. The cost is a false refusal of a file whose only new row has no line
 break and differs from a loaded first row by a shorter last cell alone; the error names the remedy. Hashes at lengths of 32, 64 and so on
 were rejected without a trial: they leave the same gap below 32 bytes, and make each part guessable by itself. As before, whoever
-reads the catalog can confirm a guess of a whole record, and now of a row without its last cell. States of e72d234 have no outline.
+reads the catalog can confirm a guess of a whole record, and now of a row without its last cell. States of e72d234 have no outline,
+so beside a longer one of those, every file whose only new record may be cut is refused.
 
 ## TRUNCATE
 

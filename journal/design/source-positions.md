@@ -25,8 +25,8 @@ the log for the first unread record. A sampled record is:
 If an unknown record precedes the first unread one, that offset is accepted only at the end of a leader epoch that the table read, with no
 newer timestamp before it. Otherwise the statement fails with `55000`, and the operator states `PARTITION p OFFSET n`.
 
-**Transactions (N138, N186).** The fetcher holds up to 16 MiB of batches until their markers arrive, and fetches nothing twice. What it
-releases earlier is listed in the position with its assumed outcome and producer epoch. The opposite marker, or data of another epoch without
+**Transactions (N138, N186).** From an external Kafka, the fetcher releases a transactional batch only after it has seen its marker (see "Searching
+for the marker"). The position lists each open transaction with its outcome and producer epoch. The opposite marker, or data of another epoch without
 a marker, stops the partition. A stripe does not know that list when it reads, so it is checked and merged just before its commit.
 
 **Migration.** The new fields are absent from old JSON, and `resumeOffset` is ignored. A writer that starts a session at an old position
@@ -53,22 +53,45 @@ fetches its batch, and commits the fingerprint as an empty range if the epochs a
 ## Cost
 
 - Speed: one more fetch for each partition after a start, reconnect or leader change; it replaces the second replica's confirmation of the
-  first batch. Trimming fetches 64 KiB two or three times for each partition and table. A position grows by about 100 bytes of JSON. A reader
-  of transactional records copies up to 16 MiB. Throughput was not measured.
+  first batch. Trimming fetches 64 KiB two or three times for each partition and table. A position grows by about 100 bytes of JSON. Throughput was not measured.
 - `RESUME INGEST` after a truncation reads two columns of every file in each round, on one query node. On a very large table, state the offset.
 - Availability: `RESUME INGEST` needs the leader of each stopped partition, and may need an offset. A rollback of the only bundled node is
   noticed by a writer, not at the node's start; a running writer whose leader epoch went back is `stalled` for about 10 s first. A producer
   that sets old timestamps can need a second `RESUME INGEST`. A position at the log start stops if a crash lowers that start.
 
-## Still possible
+## Searching for the marker (N138)
 
-- If retention or log compaction removed or rewrote the last batch, only the epoch is checked (N35,
-  `rejectsAShiftedBaseOffsetIfLogCompactionRemovedTheLastBatch`). So it is for an old position until its first session.
-- N149's batch that was lowered below the position is lost, after a visible stop: no offset selects it.
-- N138 beyond the read-ahead, and N186: the rows are wrong, and the partition stops. A producer that keeps its epoch hides N186. Neither is
-  followed across a gap or a stripe of a compacted topic.
-- In a reused leader epoch, new records with the offsets and values of lost ones can pass for saved, if their producer timestamps are equal
-  too. Without a `time_column`, and for rejected records, any timestamp up to the lost row's `_arrival_time` suffices.
+The first version held up to 16 MiB of batches until their markers arrived. It trusted the index beyond that, behind an open transaction, and while
+readers waited for memory. `MarkerIndex` replaces that buffer. If over half of a response lacks its markers, a `READ_UNCOMMITTED` probe reads on and
+keeps only the markers, and the batches are fetched again. This is the withheld attempt of N138, with its three objections removed:
+
+| Objection | Answer |
+|---|---|
+| Each stripe repeats the search | The index outlives the cursor. Its size follows the producers and the aborts, not the commits. |
+| A partition without a commit moves to another writer, which starts again | The writer's stall report has the search offset, and the coordinator counts a new one as progress. |
+| A marker can be beyond the last stable offset | Searches are separate requests, which alternate with a broker's other fetches. |
+
+Cost: a transaction of an external Kafka that exceeds a response (2 MiB) is fetched twice, and once more by each further writer of its stripes. The
+bundled broker derives the aborted transactions from the markers itself, so its readers do not search.
+
+## Equal records in a reused leader epoch (K1)
+
+The table has read `0:x 1:x` in epoch 1, and the log is now `0:x` in epoch 1. Either Kafka lost the last record, or it lost both and a producer sent
+`x` again. The right offsets are 1 and 0, and with producer timestamps the two logs can be equal in every byte. So `RESUME INGEST` refuses, and names
+the likely offset, unless the record before that offset has a broker timestamp or is in epoch 0 of the same unique topic id. A truncation starts a
+leader epoch, so that one is never reused. Cost: most truncations of a `CreateTime` topic need a stated offset.
+
+## What no reader can fix
+
+Each has an expected failure, and needs an external Kafka.
+
+| Id | Two histories with the same log and position | Why a stop does not help |
+|---|---|---|
+| N35 | The position follows `3:d`, which log compaction has removed, and the only replica has `0:a 1:b 6:z`. Either `b` was always at 1 and is saved, or a bit flip moved an equal record from 5 after the cleaner removed the first. Likewise for `0:a 5:b 6:z`. A checksum for every saved batch would not separate them. | The log is a valid compacted one, so the operator has no more evidence than the reader, and could only resume. Every intact single-replica topic would stop whenever the cleaner overtakes a writer, which is what `kafka_allow_compacted` accepts. |
+| N149 | The only replica ends at offset 4, below the position 6. Either it lost its tail, or the unread batch `6:gh` became `2:gh`. Fetches from the position are equal. An earlier fetch can show the overlap, but not once retention or Kafka's recovery has removed that segment. | The partition does stop, and `RESUME INGEST` is the documented acceptance of lost records. No offset selects `gh`, and Kafka gives 6 and 7 to other records. Two attempts to report corruption instead failed (see the bug's entry); at best they give a stall that no statement ends. The error now says that records beyond the position are not saved. |
+| N186 | A producer's batches `x y` are followed by one commit marker. Either they are one transaction, or `x` was aborted and Kafka dropped that marker. If the producer epoch rises between them, the loss of a marker shows, but not its outcome. | With one epoch, every intact transaction of two batches would stop. With a rising epoch the partition stops, and the error names the first offset. |
+
+If retention or log compaction removed or rewrote the last batch, only the epoch is checked. So it is for an old position until its first session.
 
 ## Independent test
 
@@ -85,7 +108,7 @@ Runs:
 - Twice, 3 brokers and 3 writers under 12 kills and restarts in all: Java and librdkafka transactions (aborted, abandoned, over 16 MiB), five
   codecs, stripes, retention, log compaction, `DROP` and `CREATE TABLE`. No partition stopped, and 384,000 rows equalled a `read_committed` consumer's.
 - After the fixes, 209 resumes of 70 random tables over three rollbacks. 142 needed no offset. 67 failed with `55000`, mostly for deleted rows,
-  a dropped or replaced column, or an aborted transaction just before the truncation. One skipped a rejected record (the last item above).
+  a dropped or replaced column, or an aborted transaction just before the truncation. One skipped a rejected record (K1, fixed since).
 - Idle partitions whose last batch was trimmed, deleted or aborted, and a `DROP TABLE` within an open transaction, across a crash of the broker.
 
 Not tried: paused or partitioned nodes, unclean elections among several brokers, Kafka before 4.4, tiered storage, an upgrade under load, and

@@ -67,7 +67,7 @@ public final class FileImporter {
     this.catalog = catalog;
     this.store = store;
     this.maxPartDuration = maxPartDuration;
-    migration = new KafkaImportMigration(catalog, topics);
+    migration = new KafkaImportMigration(catalog, store, topics);
     reporter = new ImportReporter(messageConsumer);
   }
 

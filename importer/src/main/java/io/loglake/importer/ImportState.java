@@ -38,8 +38,9 @@ record ImportState(Content content, Progress committed) {
     boolean mayEndInFirstRecordOf(Content other) {
       return recordCount == startIndex + 1
           && firstOutline != null
-          && other.firstOutline != null
-          && firstOutline.mayBePrefixOf(other.firstOutline);
+          && (other.firstOutline == null
+              ? firstOutline.mayBeTruncated()
+              : firstOutline.mayBePrefixOf(other.firstOutline));
     }
   }
 

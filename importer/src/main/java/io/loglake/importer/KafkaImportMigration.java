@@ -5,12 +5,14 @@ import com.google.common.hash.Hashing;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.VersionedProperty;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.ConcurrentModificationException;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KafkaImportMigration {
   private final Catalog catalog;
+  private final ObjectStore store;
   private final SourceTopics topics;
 
   /** {@code pending} is the progress after a Kafka transaction whose outcome was not recorded. */
@@ -47,6 +50,10 @@ final class KafkaImportMigration {
       String rejectedBitmap,
       String topicId,
       Map<Integer, Long> endOffsets) {
+    ImportState.Progress toCurrentFormat() {
+      return new ImportState.Progress("", nextIndex, rejectedCount, rejectedBitmap);
+    }
+
     /** Each transaction also committed its progress as a consumer group's offset. */
     boolean matchesOffset(OffsetAndMetadata offset) {
       return offset.offset() == transactionCount
@@ -57,8 +64,9 @@ final class KafkaImportMigration {
     }
   }
 
-  KafkaImportMigration(Catalog catalog, SourceTopics topics) {
+  KafkaImportMigration(Catalog catalog, ObjectStore store, SourceTopics topics) {
     this.catalog = catalog;
+    this.store = store;
     this.topics = topics;
   }
 
@@ -91,12 +99,9 @@ final class KafkaImportMigration {
     }
     if (!progress.endOffsets().isEmpty()) {
       requireSaved(table, file, progress, entry.version());
+      requireEqualRows(table, file, entry.state().content().startIndex(), progress);
     }
-    ImportState state =
-        new ImportState(
-            entry.state().content(),
-            new ImportState.Progress(
-                "", progress.nextIndex(), progress.rejectedCount(), progress.rejectedBitmap()));
+    ImportState state = new ImportState(entry.state().content(), progress.toCurrentFormat());
     if (!catalog.compareAndSetProperty(
         entry.key(), entry.version(), VersionedProperty.encode(state))) {
       throw new ConcurrentModificationException("Another import of the same file is running");
@@ -121,6 +126,24 @@ final class KafkaImportMigration {
             "%s: writers have not yet saved the records that an earlier version sent to Kafka: partition=%d, endOffset=%d"
                 .formatted(file.getInput().getName(), end.getKey(), end.getValue()));
       }
+    }
+  }
+
+  private void requireEqualRows(
+      TableSnapshot table, CheckedFile file, int startIndex, Progress progress) {
+    BitSet recordIndexes = new BitSet();
+    recordIndexes.set(startIndex, progress.nextIndex());
+    recordIndexes.andNot(progress.toCurrentFormat().decodeRejectedIndexes());
+    var check = new SentRecordCheck(table, file, recordIndexes);
+    check.scanRows(store, progress.endOffsets());
+    if (check.countMissingRecords() > 0) {
+      throw createRefusal(
+          file, progress, "%d of them have no equal row".formatted(check.countMissingRecords()));
+    }
+    // The equal rows may be those of another import. A rejected last record has no row.
+    if (progress.rejectedCount() == 0
+        && check.countCompletePartitions() < progress.endOffsets().size()) {
+      throw createRefusal(file, progress, "other records have their offsets");
     }
   }
 

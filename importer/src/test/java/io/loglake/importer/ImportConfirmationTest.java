@@ -162,6 +162,38 @@ class ImportConfirmationTest {
   }
 
   @Test
+  void refusesAKafkaImportWhoseOffsetsWereReused() {
+    storeState(formatProgress(3), "null");
+    cluster.produceIds(tableName, 1, 2, 3);
+    cluster.produceIds(tableName, 1, 10, 11);
+    cluster.produceIds(tableName, 1, 4, 5);
+    cluster.startWriter("writer");
+
+    assertThatThrownBy(this::importFile)
+        .hasMessageContainingAll("1 of them have no equal row", "--import-id");
+  }
+
+  @Test
+  void refusesSuchAnImportIfEarlierRowsEqualItsRecords() {
+    String topicId = cluster.topics.findTopic(tableName).orElseThrow().topicId();
+    storeState(PROGRESS_TEMPLATE.formatted(3, topicId, "{\"0\":8}"), "null");
+    cluster.produceIds(tableName, 1, 2, 8);
+    cluster.startWriter("writer");
+
+    assertThatThrownBy(this::importFile).hasMessageContaining("other records have their offsets");
+  }
+
+  @Test
+  void refusesAFileThatMayEndInTheFirstRecordOfAKafkaImport() throws Exception {
+    storeState(PROGRESS_TEMPLATE.formatted(3, "", "{}"), "null");
+    Files.writeString(file, "id\n7");
+
+    assertThatThrownBy(this::importFile).hasMessageContaining("end it with a line break");
+    Files.writeString(file, "\n", StandardOpenOption.APPEND);
+    assertThat(importFile()).isEqualTo(new Result(1, 0, 0));
+  }
+
+  @Test
   void refusesAKafkaImportWhoseRecordsExpired() throws Exception {
     storeState(sendRecords(3), "null");
     expireAndResume(3);

@@ -42,7 +42,7 @@ public record StallReport(Map<String, Set<Integer>> partitionsByCause) {
   }
 
   /** Returns the reports of a table by reporter id. */
-  static Map<String, StallReport> findAll(Catalog catalog, long tableId) {
+  public static Map<String, StallReport> findAll(Catalog catalog, long tableId) {
     String prefix = getKeyPrefix(tableId);
     return catalog.getProperties(prefix).entrySet().stream()
         .collect(
@@ -51,7 +51,7 @@ public record StallReport(Map<String, Set<Integer>> partitionsByCause) {
                 entry -> VersionedProperty.decode(entry.getValue().value(), StallReport.class)));
   }
 
-  Optional<String> findCause(int partition) {
+  public Optional<String> findCause(int partition) {
     return partitionsByCause.entrySet().stream()
         .filter(entry -> entry.getValue().contains(partition))
         .map(Map.Entry::getKey)

@@ -1,5 +1,6 @@
 package io.loglake.writer;
 
+import io.loglake.ingest.fetch.FetchResult;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -13,6 +14,7 @@ final class PartitionProgress {
   private final long stallNanos;
   private final Set<String> excludedWriterIds = new HashSet<>();
   private @Nullable String writerId;
+  private @Nullable String lastCause;
   private long committedOffset = -1;
   private long sampleNanos;
   private long progressNanos;
@@ -46,6 +48,17 @@ final class PartitionProgress {
     } else if (nowNanos - lastStallNanos > EXCLUSION_STALL_COUNT * stallNanos) {
       excludedWriterIds.clear();
     }
+  }
+
+  /**
+   * Counts the last sample as progress if {@code cause}, which the writer reports, shows that its
+   * search for a marker has advanced. Another writer would have to start that search again.
+   */
+  void recordStallCause(String cause) {
+    if (cause.startsWith(FetchResult.AwaitingMarker.CAUSE_PREFIX) && !cause.equals(lastCause)) {
+      progressNanos = writerProgressNanos = sampleNanos;
+    }
+    lastCause = cause;
   }
 
   boolean isStalled() {

@@ -144,7 +144,7 @@ final class SessionStarter {
     }
     stopAtPosition(
         task,
-        "Kafka truncated the log to offset %d or lower; the committed offset is %d. The lost records are saved: do not produce them again"
+        "Kafka truncated the log to offset %d or lower; the committed offset is %d. The lost records below it are saved: do not produce them again. Any later ones are not saved"
             .formatted(maxOffset, offset));
   }
 

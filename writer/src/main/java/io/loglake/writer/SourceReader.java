@@ -7,6 +7,7 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.LongVector;
+import io.loglake.ingest.IngestSettings;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.fetch.BatchDecoder;
 import io.loglake.ingest.fetch.BatchFetcher;
@@ -159,6 +160,9 @@ final class SourceReader {
             TableOptions.parse(table).allowsCompactedTopic(),
             fetchedBytes::increment,
             this::acquireBuffers)) {
+      if (context.node().settings().get(IngestSettings.BOOTSTRAP_SERVERS).isEmpty()) {
+        fetcher.disableMarkerChecks();
+      }
       while (!isStopping && !context.topics().haveAddressesChanged(bootstrapServers)) {
         readForOneInterval(fetcher);
       }
@@ -202,6 +206,7 @@ final class SourceReader {
         task.failure = result instanceof FetchResult.Failed failed ? failed.cause() : null;
         switch (result) {
           case FetchResult.Batches batches -> convertBatches(task, batches);
+          case FetchResult.AwaitingMarker awaiting -> task.failure = awaiting.formatCause();
           case FetchResult.Failed _, FetchResult.Idle _ -> {}
           case FetchResult.OutOfRange _, FetchResult.Diverged _ ->
               endSession(task, () -> sessionStarter.handleMissingPosition(task, result));

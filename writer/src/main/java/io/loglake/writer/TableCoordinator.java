@@ -195,6 +195,8 @@ final class TableCoordinator {
     Map<Integer, Long> endOffsets =
         context.topics().listOffsets(topic, OffsetSpec.latest(), OFFSET_TIMEOUT);
     Set<Integer> stoppedPartitions = StoppedPartition.findAll(context.catalog(), table).keySet();
+    Map<String, StallReport> stallReports =
+        StallReport.findAll(context.catalog(), table.getDefinition().tableId());
     long nowNanos = System.nanoTime();
     double intervalSeconds = context.checkpointInterval().toMillis() / 1000.0;
     double[] rates = new double[topic.partitionCount()];
@@ -216,16 +218,21 @@ final class TableCoordinator {
       long committedOffset = position == null ? -1 : position.nextOffset();
       history.lagRecords = Math.max(0, history.endOffset - Math.max(0, committedOffset));
       history.isReachable = endOffset != null;
-      // Without an end offset the lag is unknown, and other writers may still reach the broker.
-      history.progress.recordSample(
-          nowNanos,
-          committedOffset,
+      String writerId =
           assignment != null && partition < writerIds.size()
               ? writerIds
                   .get(partition)
                   .get(assignment.getWriterIndex(partition, Math.max(0, committedOffset)))
-              : null,
+              : null;
+      // Without an end offset the lag is unknown, and other writers may still reach the broker.
+      history.progress.recordSample(
+          nowNanos,
+          committedOffset,
+          writerId,
           (history.lagRecords > 0 || endOffset == null) && !stoppedPartitions.contains(partition));
+      if (stallReports.get(writerId) instanceof StallReport report) {
+        report.findCause(partition).ifPresent(history.progress::recordStallCause);
+      }
       if (position != null && !stoppedPartitions.contains(partition)) {
         rates[partition] =
             history.arrivalRate

@@ -10,7 +10,6 @@ import io.loglake.ingest.fetch.BatchFetcher;
 import io.loglake.ingest.fetch.FetchResult;
 import io.loglake.kafka.CorruptBatchTest;
 import io.loglake.kafka.TestTransactions;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -35,6 +34,7 @@ import org.apache.kafka.metadata.storage.Formatter;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,7 +74,7 @@ class ExternalCorruptBatchTest {
                 "controller.listener.names", "CONTROLLER",
                 "controller.quorum.voters", "1@" + CONTROLLER_ADDRESS,
                 "initial.broker.registration.timeout.ms", "600000",
-                "num.partitions", "7",
+                "num.partitions", "8",
                 "message.max.bytes", "" + MAX_BATCH_BYTES,
                 "log.dirs", directory.toString()));
     for (String key : List.of("replication.factor", "min.isr", "num.partitions")) {
@@ -136,7 +136,6 @@ class ExternalCorruptBatchTest {
   }
 
   @Test
-  @ExpectedFailure("N138")
   void rejectsACorruptTransactionIndexIfTheMarkerFollowsAnOpenTransaction() throws IOException {
     try (var aborting = startTransaction("unstable_aborted", 6);
         var _ = startTransaction("unstable_open", 6)) {
@@ -151,7 +150,7 @@ class ExternalCorruptBatchTest {
 
   /** The second transaction keeps the first one's marker beyond the last stable offset. */
   @Test
-  void stopsAtAMarkerThatContradictsSavedRows() throws IOException {
+  void savesNoRowsUntilTheTransactionIndexAgreesWithTheMarker() throws IOException {
     try (TestCluster cluster =
             new TestCluster(
                 Map.of(
@@ -175,19 +174,70 @@ class ExternalCorruptBatchTest {
       TestCluster.waitUntil("the index entry", () -> index.toFile().length() > 0);
       CorruptBatchTest.flipBits(index, TestTransactions.PRODUCER_ID_INDEX, 64);
       cluster.startWriter("a");
-      cluster.assertIds("contradicted", LongStream.of(0));
-      cluster.stopWriter("a");
-
-      committing.commitTransaction();
-      cluster.startWriter("a");
 
       TestCluster.waitUntil(
-          "the stop", () -> cluster.admin.listPartitions().getFirst().state().equals("stopped"));
-      assertThat(cluster.admin.listPartitions().getFirst().error())
-          .contains("from offset 0 were saved as committed", "opposite outcome at offset 2");
-      cluster.resumeIngest("contradicted");
-      cluster.assertIds("contradicted", LongStream.of(0, 1));
+          "the stall",
+          () ->
+              String.valueOf(cluster.admin.listPartitions().getFirst().error())
+                  .contains("contradicts the marker of the batch at offset 0"));
+      assertThat(cluster.getTable("contradicted").getRowCount()).isZero();
+      CorruptBatchTest.flipBits(index, TestTransactions.PRODUCER_ID_INDEX, 64);
+      TestCluster.waitUntil(
+          "the offset after the aborted record",
+          () -> cluster.getTable("contradicted").getSourcePositions().get(0).nextOffset() == 1);
+      committing.commitTransaction();
+      cluster.assertIds("contradicted", LongStream.of(1));
     }
+  }
+
+  /** Each record starts a stripe, and all stripes share one search for the marker. */
+  @Test
+  @Timeout(300)
+  void checksTheMarkerOfALongTransactionOnce() throws IOException {
+    int partition = 7;
+    int recordCount = 40;
+    int recordBytes = 1_500_000;
+    try (var producer = startTransaction("long", partition)) {
+      for (int index = 1; index < recordCount; index++) {
+        Futures.await(
+            producer.send(new ProducerRecord<>(TOPIC, partition, null, new byte[recordBytes])));
+      }
+      producer.abortTransaction();
+    }
+    List<Long> searchOffsets = new ArrayList<>();
+    try (BatchFetcher fetcher =
+        new BatchFetcher(
+            Map.of("bootstrap.servers", CLIENT_ADDRESS),
+            TOPIC,
+            Uuid.ZERO_UUID,
+            false,
+            _ -> {},
+            () -> {})) {
+      fetcher.startPartition(1, new SourcePosition("", 0, -1));
+      for (int offset = 0; offset < 5; offset++) {
+        fetcher.startPartition(partition, new SourcePosition("", offset, -1));
+        List<FetchResult.SourceBatch> batches = new ArrayList<>();
+        while (batches.isEmpty()) {
+          for (FetchResult result : fetcher.pollResults(Duration.ofMillis(10), () -> true)) {
+            if (result instanceof FetchResult.AwaitingMarker awaiting) {
+              searchOffsets.add(awaiting.searchOffset());
+            } else if (result instanceof FetchResult.Batches fetched
+                && result.partition() == partition) {
+              batches.addAll(fetched.batches());
+            }
+          }
+        }
+        assertThat(batches).noneMatch(FetchResult.SourceBatch::isVisible);
+      }
+    }
+    assertThat(searchOffsets).hasSizeGreaterThan(recordCount / 2).doesNotHaveDuplicates();
+
+    CorruptBatchTest.flipBits(
+        directory.resolve("%s-%d/%020d.txnindex".formatted(TOPIC, partition, 0)),
+        TestTransactions.PRODUCER_ID_INDEX,
+        64);
+
+    assertThat(fetchBatches(partition, 0, false)).isEmpty();
   }
 
   /** Offset 0 is in the broker's topic, and offset 100 is beyond its end. */
@@ -229,7 +279,9 @@ class ExternalCorruptBatchTest {
                 "transactional.id",
                 transactionalId,
                 "transaction.timeout.ms",
-                900_000),
+                900_000,
+                "max.request.size",
+                MAX_BATCH_BYTES),
             new ByteArraySerializer(),
             new ByteArraySerializer());
     producer.initTransactions();

@@ -25,6 +25,13 @@ class OpenTransactionsTest {
   }
 
   @Test
+  void stopsAtAMarkerThatContradictsSavedRows() {
+    assertThat(
+            readBatches(createBatch(0, 0)).findStopReason(createMarker(1, ControlRecordType.ABORT)))
+        .contains("from offset 0 were saved as committed", "opposite outcome at offset 1");
+  }
+
+  @Test
   void acceptsAHigherEpochInAndAfterAMarker() {
     PartitionTask task =
         readBatches(

@@ -2,6 +2,7 @@ package io.loglake.writer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.ingest.fetch.FetchResult;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,15 @@ class PartitionProgressTest {
     }
     assertThat(advanceTime(10 * STALL_NANOS, 10, "a", false)).isEmpty();
     assertThat(progress.isStalled()).isFalse();
+  }
+
+  @Test
+  void keepsAWriterOnlyWhileItsMarkerSearchAdvances() {
+    for (long offset : new long[] {1, 2, 3, 3}) {
+      assertThat(advanceTime(STALL_NANOS, 0, "a", true)).isEmpty();
+      progress.recordStallCause(new FetchResult.AwaitingMarker(0, offset).formatCause());
+    }
+    assertThat(advanceTime(1, 0, "a", true)).containsExactly("a");
   }
 
   @Test

@@ -18,7 +18,6 @@ import io.loglake.ingest.StoppedPartition;
 import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.TopicLifecycle;
 import io.loglake.ingest.resume.IngestResumer;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -204,10 +203,14 @@ class ResumeIngestTest {
   }
 
   @Test
-  @ExpectedFailure("K1")
-  void readsAnEqualRecordOfAReusedLeaderEpoch() {
-    cluster.resumeIngest("identical");
+  void readsAnEqualRecordOfAReusedLeaderEpochFromAStatedOffset() {
+    assertThatThrownBy(() -> cluster.resumeIngest("identical"))
+        .hasMessageContainingAll("it is at offset 1, unless", "PARTITION p OFFSET n");
+    assertThat(getNextOffset("identical")).isEqualTo(2);
 
+    cluster.resumeIngest(cluster.topics, "identical", Map.of(0, 0L));
+
+    cluster.assertIds("identical", LongStream.of(new long[3]));
     assertThat(
             ReusedOffsets.listRanges(
                 cluster.catalog, cluster.getTable("identical").getDefinition().tableId()))

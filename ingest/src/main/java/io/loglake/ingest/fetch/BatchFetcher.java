@@ -5,11 +5,14 @@ import io.loglake.core.table.SourcePosition.Fingerprint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -52,7 +55,6 @@ public final class BatchFetcher implements AutoCloseable {
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
   private static final int MAX_PARTITION_BYTES = 2 << 20;
   private static final int MAX_LOOKUP_BYTES = 64 << 10;
-  private static final int MAX_READ_AHEAD_BYTES = 16 << 20;
   private static final int MAX_WAIT_MILLIS = 300;
   private static final long FAILURE_DELAY_MILLIS = 500;
 
@@ -74,14 +76,21 @@ public final class BatchFetcher implements AutoCloseable {
   /**
    * In fetch order. A partition that returned data goes last, so that a full response starves none.
    */
-  private final Map<Integer, Cursor> cursors = new LinkedHashMap<>();
+  private final SequencedMap<Integer, Cursor> cursors = new LinkedHashMap<>();
 
   /** When each outstanding fetch was sent, by {@link BrokerConnections#getActiveNanos}. */
   private final Map<Node, Long> requestNanosByNode = new HashMap<>();
 
+  /** Outlives a cursor, so that the stripes of a long transaction share one search. */
+  private final Map<Integer, MarkerIndex> markersByPartition = new HashMap<>();
+
+  /** The brokers whose last request searched for markers. */
+  private final Set<Node> searchedNodes = new HashSet<>();
+
   private final List<Runnable> responseHandlers = new ArrayList<>();
   private final List<FetchResult> results = new ArrayList<>();
   private boolean isLookupMode;
+  private boolean checksMarkers = true;
 
   /**
    * {@code byteCounter} receives the size of every fetched record set. Without {@code allowsGaps},
@@ -120,6 +129,12 @@ public final class BatchFetcher implements AutoCloseable {
    */
   void enableLookupMode() {
     isLookupMode = true;
+    disableMarkerChecks();
+  }
+
+  /** For brokers that derive the aborted transactions of a response from the markers. */
+  public void disableMarkerChecks() {
+    checksMarkers = false;
   }
 
   public void stopPartition(int partition) {
@@ -140,9 +155,6 @@ public final class BatchFetcher implements AutoCloseable {
     }
     responseHandlers.forEach(Runnable::run);
     responseHandlers.clear();
-    if (!sendsRequests.getAsBoolean()) {
-      cursors.values().forEach(cursor -> releaseBatches(cursor, cursor.readAhead.takeAllBatches()));
-    }
     List<FetchResult> arrived = List.copyOf(results);
     results.clear();
     // The next responses fill the socket buffers while the caller converts these.
@@ -155,9 +167,7 @@ public final class BatchFetcher implements AutoCloseable {
 
   /** Returns whether a response is in memory, wholly or partly, and not yet returned. */
   public boolean holdsResponses() {
-    return !responseHandlers.isEmpty()
-        || connections.hasPartialResponse()
-        || countReadAheadBytes() > 0;
+    return !responseHandlers.isEmpty() || connections.hasPartialResponse();
   }
 
   @Override
@@ -236,6 +246,16 @@ public final class BatchFetcher implements AutoCloseable {
     }
     requests.forEach(
         (node, partitions) -> {
+          // A request has one isolation level, so searches alternate with the other fetches.
+          boolean hasSearch = partitions.keySet().stream().anyMatch(this::searchesMarker);
+          boolean isSearch =
+              hasSearch
+                  && (!searchedNodes.remove(node)
+                      || partitions.keySet().stream().allMatch(this::searchesMarker));
+          if (isSearch) {
+            searchedNodes.add(node);
+          }
+          partitions.keySet().removeIf(partition -> searchesMarker(partition) != isSearch);
           Map<Integer, Cursor> requested = new HashMap<>();
           partitions
               .keySet()
@@ -250,11 +270,11 @@ public final class BatchFetcher implements AutoCloseable {
           FetchRequest.Builder request =
               FetchRequest.Builder.forConsumer(
                       topicId.equals(Uuid.ZERO_UUID) ? FETCH_VERSION : TOPIC_ID_FETCH_VERSION,
-                      isLookupMode ? 0 : MAX_WAIT_MILLIS,
+                      isLookupMode || hasSearch ? 0 : MAX_WAIT_MILLIS,
                       verifiesLog ? 1 : MIN_RESPONSE_BYTES,
                       partitions)
                   .isolationLevel(
-                      isLookupMode
+                      isLookupMode || isSearch
                           ? IsolationLevel.READ_UNCOMMITTED
                           : IsolationLevel.READ_COMMITTED)
                   .setMaxBytes(MAX_RESPONSE_BYTES);
@@ -269,6 +289,11 @@ public final class BatchFetcher implements AutoCloseable {
                       responseHandlers.add(() -> handleResponse(node, requested, response))),
               nowMillis);
         });
+  }
+
+  private boolean searchesMarker(TopicPartition partition) {
+    return Objects.requireNonNull(cursors.get(partition.partition())).pendingProbe
+        instanceof HeaderProbe.MarkerSearch;
   }
 
   /**
@@ -366,6 +391,7 @@ public final class BatchFetcher implements AutoCloseable {
   /** Reports {@code result} only if it comes from a leader that its followers have confirmed. */
   private void handleMissingPosition(Cursor cursor, Node node, FetchResult result) {
     cursor.clearVerifiedLogs();
+    getMarkers(cursor).clearMarkers();
     if (replicas.isFallbackReplica(cursor, node)) {
       // A follower's short log proves nothing.
       switchReplica(cursor, node, "The replica lacks offset " + cursor.offset);
@@ -464,7 +490,10 @@ public final class BatchFetcher implements AutoCloseable {
         switch (probe) {
           case HeaderProbe.Successor successor -> successor.findContradiction(data);
           case HeaderProbe.BatchStart start -> start.findContradiction(headers, allowsGaps);
-          case HeaderProbe.Predecessor _, HeaderProbe.CurrentEpoch _, HeaderProbe.LastBatch _ ->
+          case HeaderProbe.Predecessor _,
+              HeaderProbe.CurrentEpoch _,
+              HeaderProbe.LastBatch _,
+              HeaderProbe.MarkerSearch _ ->
               null;
         };
     if (cause != null) {
@@ -472,6 +501,8 @@ public final class BatchFetcher implements AutoCloseable {
           cursor, node, "The batch at offset %d is corrupt: %s".formatted(cursor.offset, cause));
     } else if (probe instanceof HeaderProbe.LastBatch lastBatch) {
       verifyLastBatch(cursor, node, lastBatch, data, headers);
+    } else if (probe instanceof HeaderProbe.MarkerSearch search) {
+      continueMarkerSearch(cursor, node, search, data);
     } else if (probe instanceof HeaderProbe.Predecessor predecessor) {
       if (!cursor.isAtBatchStart
           && !headers.isEmpty()
@@ -493,6 +524,64 @@ public final class BatchFetcher implements AutoCloseable {
     }
   }
 
+  private void continueMarkerSearch(
+      Cursor cursor,
+      Node node,
+      HeaderProbe.MarkerSearch search,
+      FetchResponseData.PartitionData data) {
+    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
+    ValidatedBatches validated =
+        ValidatedBatches.splitRecords(records, List.of(), search.offset(), true, allowsGaps);
+    MarkerIndex markers = getMarkers(cursor);
+    markers.addBatches(validated.batches());
+    if (markers.findOutcome(search.producerId(), search.recordOffset()) != null) {
+      return;
+    }
+    cursor.pendingProbe =
+        new HeaderProbe.MarkerSearch(
+            markers.getEndOffset(), search.producerId(), search.recordOffset());
+    if (!validated.batches().isEmpty()) {
+      cursor.emptyResponseCount = 0;
+      cursors.putLast(data.partitionIndex(), cursor);
+      results.add(new FetchResult.AwaitingMarker(data.partitionIndex(), markers.getEndOffset()));
+    } else if (validated.error() instanceof String cause) {
+      switchReplica(cursor, node, cause);
+    } else if (data.highWatermark() > search.offset() && data.errorCode() == Errors.NONE.code()) {
+      handleEmptyResponse(cursor, node, records.sizeInBytes() > 0);
+    } else {
+      markers.clearMarkers();
+      switchReplica(
+          cursor,
+          node,
+          "The log has no marker for the transaction at offset " + search.recordOffset());
+    }
+  }
+
+  /**
+   * The unconfirmed batches are fetched again. If they are the majority, a {@link
+   * HeaderProbe.MarkerSearch} starts instead.
+   */
+  private ValidatedBatches confirmByMarkers(Cursor cursor, ValidatedBatches validated) {
+    MarkerIndex markers = getMarkers(cursor);
+    markers.moveStartOffset(cursor.offset);
+    ValidatedBatches confirmed = validated.confirmByMarkers(markers);
+    int confirmedCount = confirmed.batches().size();
+    if (confirmed.error() != null) {
+      // A contradicting marker may be from a log that Kafka has truncated since.
+      markers.clearMarkers();
+    } else if (2 * confirmedCount < validated.batches().size()) {
+      RecordBatch next = validated.batches().get(confirmedCount).header();
+      cursor.pendingProbe =
+          new HeaderProbe.MarkerSearch(
+              markers.getEndOffset(), next.producerId(), next.lastOffset());
+    }
+    return confirmed;
+  }
+
+  private MarkerIndex getMarkers(Cursor cursor) {
+    return markersByPartition.computeIfAbsent(cursor.partition.partition(), _ -> new MarkerIndex());
+  }
+
   private void handleRecords(
       Cursor cursor, Node node, FetchResponseData.PartitionData data, boolean hasRoom) {
     int partition = data.partitionIndex();
@@ -505,9 +594,11 @@ public final class BatchFetcher implements AutoCloseable {
             cursor.offset,
             cursor.isAtBatchStart,
             allowsGaps);
-    // A response to READ_UNCOMMITTED lists no aborted transactions.
-    if (!isLookupMode) {
-      validated = validated.checkMarkers();
+    if (checksMarkers) {
+      validated = confirmByMarkers(cursor, validated);
+      if (cursor.pendingProbe != null) {
+        return;
+      }
     }
     List<FetchResult.SourceBatch> batches = validated.batches();
     long endOffset = isLookupMode ? data.highWatermark() : data.lastStableOffset();
@@ -569,10 +660,6 @@ public final class BatchFetcher implements AutoCloseable {
     }
   }
 
-  /**
-   * Holds the batches of each transaction until its marker confirms their visibility, unless the
-   * marker is not stable yet or more than {@link #MAX_READ_AHEAD_BYTES} are held.
-   */
   private void acceptBatches(
       Cursor cursor, Node node, List<FetchResult.SourceBatch> batches, long endOffset) {
     int partition = cursor.partition.partition();
@@ -580,38 +667,13 @@ public final class BatchFetcher implements AutoCloseable {
       cursor.preferredFollowerId = node.id();
     }
     cursor.advancePastBatch(batches.getLast());
-    cursor.endOffset = endOffset;
     cursor.markLogVerified(node);
     cursors.remove(partition);
-    if (isLookupMode) {
-      releaseBatches(cursor, batches);
-      return;
-    }
-    ReadAheadBuffer readAhead = cursor.readAhead;
-    boolean isConsistent = readAhead.addBatches(batches);
-    releaseBatches(
-        cursor,
-        !isConsistent || cursor.offset >= endOffset
-            ? readAhead.takeAllBatches()
-            : readAhead.takeConfirmedBatches(() -> countReadAheadBytes() > MAX_READ_AHEAD_BYTES));
-    if (isConsistent) {
+    if (!isLookupMode) {
       cursors.put(partition, cursor);
-    } else {
-      Cursor restarted = new Cursor(cursor.partition, readAhead.getStartPosition());
-      cursors.put(partition, restarted);
-      switchReplica(restarted, node, TransactionMarkers.formatContradiction(restarted.offset));
     }
-  }
-
-  private void releaseBatches(Cursor cursor, List<FetchResult.SourceBatch> batches) {
-    if (!batches.isEmpty()) {
-      long lagRecords = Math.max(0, cursor.endOffset - batches.getLast().header().nextOffset());
-      results.add(new FetchResult.Batches(cursor.partition.partition(), batches, lagRecords));
-    }
-  }
-
-  private long countReadAheadBytes() {
-    return cursors.values().stream().mapToLong(cursor -> cursor.readAhead.getSizeBytes()).sum();
+    results.add(
+        new FetchResult.Batches(partition, batches, Math.max(0, endOffset - cursor.offset)));
   }
 
   /** Handles an error that new metadata or time resolves. */

@@ -19,11 +19,7 @@ final class Cursor {
 
   final TopicPartition partition;
   final HeaderConfirmation confirmation = new HeaderConfirmation();
-  final ReadAheadBuffer readAhead;
   long offset;
-
-  /** The end of the readable log in the last response with batches. */
-  long endOffset;
 
   int lastEpoch;
   boolean isInFlight;
@@ -79,7 +75,6 @@ final class Cursor {
 
   Cursor(TopicPartition partition, SourcePosition position) {
     this.partition = partition;
-    readAhead = new ReadAheadBuffer(position);
     offset = position.nextOffset();
     lastEpoch = position.leaderEpoch();
     fingerprint = position.fingerprint();

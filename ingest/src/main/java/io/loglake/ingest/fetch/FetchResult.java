@@ -20,6 +20,16 @@ public sealed interface FetchResult {
   /** The last fetch failed. The fetcher retries, on another replica if there is one. */
   record Failed(int partition, String cause) implements FetchResult {}
 
+  /** The next batch waits for its marker, which is at {@code searchOffset} or later. */
+  record AwaitingMarker(int partition, long searchOffset) implements FetchResult {
+    public static final String CAUSE_PREFIX =
+        "Searching for the marker of a long transaction: offset=";
+
+    public String formatCause() {
+      return CAUSE_PREFIX + searchOffset;
+    }
+  }
+
   /** A fetch succeeded without records, and is the partition's first or follows a failure. */
   record Idle(int partition) implements FetchResult {}
 

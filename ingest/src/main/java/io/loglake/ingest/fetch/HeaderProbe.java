@@ -11,7 +11,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 
-/** A fetch whose response only checks the header of an adjacent batch, or the leader epoch. */
+/** A fetch whose response only checks the headers of other batches, or the leader epoch. */
 sealed interface HeaderProbe {
   long offset();
 
@@ -41,6 +41,12 @@ sealed interface HeaderProbe {
       return Long.MAX_VALUE;
     }
   }
+
+  /**
+   * One step of the search for the marker of the transaction at the position. The marker can be
+   * beyond the last stable offset.
+   */
+  record MarkerSearch(long offset, long producerId, long recordOffset) implements HeaderProbe {}
 
   /** Fetches the last batch that was read, in order to compare it with {@code fingerprint}. */
   record LastBatch(Fingerprint fingerprint, int lastEpoch) implements HeaderProbe {

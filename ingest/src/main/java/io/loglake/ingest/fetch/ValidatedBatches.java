@@ -90,15 +90,30 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
     return new ValidatedBatches(batches, null);
   }
 
-  /** The broker's list of aborted transactions comes from an index without a checksum. */
-  ValidatedBatches checkMarkers() {
-    int consistentCount = TransactionMarkers.countConsistentBatches(batches);
-    return consistentCount == batches.size()
-        ? this
-        : new ValidatedBatches(
-            batches.subList(0, consistentCount),
-            TransactionMarkers.formatContradiction(
-                batches.get(consistentCount).header().baseOffset()));
+  /**
+   * Adds the markers to {@code markers}, and returns the leading batches whose visibility those
+   * confirm. The broker's list of aborted transactions comes from an index without a checksum. The
+   * result has no error if it ends at a batch whose marker is not yet known.
+   */
+  ValidatedBatches confirmByMarkers(MarkerIndex markers) {
+    markers.addBatches(batches);
+    for (int index = 0; index < batches.size(); index++) {
+      RecordBatch header = batches.get(index).header();
+      if (header.isControlBatch() || !TransactionMarkers.isPartOfTransaction(header)) {
+        continue;
+      }
+      MarkerIndex.Outcome outcome = markers.findOutcome(header.producerId(), header.lastOffset());
+      if (outcome == null) {
+        return new ValidatedBatches(batches.subList(0, index), null);
+      }
+      if (batches.get(index).isVisible() != (outcome == MarkerIndex.Outcome.COMMITTED)) {
+        return new ValidatedBatches(
+            batches.subList(0, index),
+            "The transaction index is corrupt: it contradicts the marker of the batch at offset "
+                + header.baseOffset());
+      }
+    }
+    return this;
   }
 
   /** Returns false if the last of {@code batches}, and not {@code next}, may be the corrupt one. */

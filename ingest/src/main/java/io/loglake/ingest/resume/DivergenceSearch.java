@@ -68,9 +68,9 @@ final class DivergenceSearch {
     return maxOffset;
   }
 
-  /** Returns the last record before {@link #getMaxOffset}, unless it is known to be saved. */
-  @Nullable SampledRecord findUnconfirmedRecord() {
-    return precedingRecord == null || precedingRecord.hasEqualRow() ? null : precedingRecord;
+  /** Returns the last record before {@link #getMaxOffset}. */
+  @Nullable SampledRecord findPrecedingRecord() {
+    return precedingRecord;
   }
 
   /** Returns whether the last record that passes for saved is known to be another one. */

@@ -6,10 +6,16 @@ import io.loglake.catalog.ReusedOffsets.Range;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.SourcePosition.Fingerprint;
+import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
+import io.loglake.ingest.SavedRowScan;
+import io.loglake.ingest.SavedRowScan.SourceKey;
 import io.loglake.ingest.SourceTopics;
+import io.loglake.ingest.TopicOwnership;
 import io.loglake.ingest.fetch.LogReader;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -224,10 +230,24 @@ public final class PositionResolver implements AutoCloseable {
           records.addAll(search.startRound(sampler));
         }
       }
-      new SavedRowScan(store, records, cancellationCheck).scanTable(table);
+      compareWithSavedRows(records, cancellationCheck);
       unfinished.forEach(DivergenceSearch::finishRound);
       unfinished.removeIf(DivergenceSearch::isFinished);
     }
+  }
+
+  private void compareWithSavedRows(List<SampledRecord> records, Runnable cancellationCheck) {
+    Map<SourceKey, SampledRecord> recordsByKey =
+        Maps.uniqueIndex(records, record -> new SourceKey(record.partition, record.offset));
+    var scan =
+        new SavedRowScan(
+            store,
+            recordsByKey::containsKey,
+            (key, schema, rows, row) ->
+                Objects.requireNonNull(recordsByKey.get(key)).addSavedRow(schema, rows, row),
+            cancellationCheck);
+    scan.scanFiles(table.getDefinition().schema(), table.findFiles(BucketRange.ALL, TimeRange.ALL));
+    scan.scanFiles(TableSchema.REJECTED_RECORDS, table.getRejectedFiles());
   }
 
   /** Returns why the partition may not continue at the result of {@code search}, or null. */
@@ -241,12 +261,38 @@ public final class PositionResolver implements AutoCloseable {
       return "it is at offset %d or lower: new records equal the rows of those that Kafka lost"
           .formatted(history.maxDivergentOffset());
     }
-    if (search.findUnconfirmedRecord() instanceof SampledRecord record
-        && !isConfirmedByEpochs(history, search, record, isStopped)) {
+    SourcePosition position = history.position();
+    SampledRecord record = search.findPrecedingRecord();
+    // A writer would accept such a position of an earlier version too.
+    boolean keepsUncheckedPosition =
+        position.fingerprint() == null
+            && !isStopped
+            && search.getMaxOffset() == position.nextOffset();
+    if (record == null
+        || (keepsUncheckedPosition && (record.hasEqualRow() || history.hasSameTopicId()))) {
+      return null;
+    }
+    if (!record.hasEqualRow() && !isConfirmedByEpochs(history, search, record)) {
       return "it is at an offset from %d to %d: the records between them have no rows that can be compared"
           .formatted(search.getMinOffset(), search.getMaxOffset());
     }
+    if (mayBeReplacement(history, record)) {
+      return "it is at offset %d, unless a producer has sent the records before it again after Kafka lost them; without broker timestamps, the log cannot show that"
+          .formatted(search.getMaxOffset());
+    }
     return null;
+  }
+
+  /**
+   * Returns whether a record that was appended after the truncation could equal {@code record} in
+   * every field. Kafka can reuse each leader epoch of a topic but the first.
+   */
+  private boolean mayBeReplacement(ReadHistory history, SampledRecord record) {
+    boolean isInFirstEpoch =
+        record.leaderEpoch == 0
+            && history.hasSameTopicId()
+            && TopicOwnership.isUniqueId(topic.topicId());
+    return !record.hasAppendTime && !isInFirstEpoch;
   }
 
   /**
@@ -254,14 +300,11 @@ public final class PositionResolver implements AutoCloseable {
    * truncation starts a leader epoch, but so does any later restart or election.
    */
   private boolean isConfirmedByEpochs(
-      ReadHistory history, DivergenceSearch search, SampledRecord record, boolean isStopped) {
+      ReadHistory history, DivergenceSearch search, SampledRecord record) {
     SourcePosition position = history.position();
     long offset = search.getMaxOffset();
-    if (!history.hasSameTopicId()) {
+    if (!history.hasSameTopicId() || mayBeReplacement(history, record)) {
       return false;
-    }
-    if (position.fingerprint() == null && !isStopped && offset == position.nextOffset()) {
-      return true;
     }
     if (history.lostRanges().stream()
         .anyMatch(range -> range.endOffset() >= search.getMinOffset())) {

@@ -3,16 +3,13 @@ package io.loglake.ingest.resume;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
-import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.Vectors;
+import io.loglake.ingest.SavedRowScan;
 import io.loglake.ingest.fetch.BatchDecoder;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A record of the current log, and its comparison with the saved rows that have its offset. */
@@ -50,11 +47,7 @@ final class SampledRecord {
     this.timestampMillis = timestampMillis;
     this.leaderEpoch = leaderEpoch;
     this.hasAppendTime = hasAppendTime;
-    payloadHash = hashValue(payload);
-  }
-
-  static long getNumber(TableSchema schema, Batch rows, Column column, int row) {
-    return ((LongVector) rows.getColumn(schema.getColumnIndex(column.fieldId()))).values()[row];
+    payloadHash = SavedRowScan.hashValue(payload);
   }
 
   /** Adds a row that a writer may have derived from this record. */
@@ -62,7 +55,7 @@ final class SampledRecord {
     for (int index = 0; index < schema.columns().size(); index++) {
       Column column = schema.columns().get(index);
       if (Vectors.getValue(rows.getColumn(index), column.type(), row) instanceof Object value) {
-        valueHashesByFieldId.put(column.fieldId(), hashValue(value));
+        valueHashesByFieldId.put(column.fieldId(), SavedRowScan.hashValue(value));
       }
     }
   }
@@ -85,7 +78,7 @@ final class SampledRecord {
   private Comparison compareRow(TableSchema schema, Batch rows, int row) {
     boolean isRejected = schema.equals(TableSchema.REJECTED_RECORDS);
     if (BatchDecoder.isValidTimestamp(timestampMillis)) {
-      long arrivalMillis = getNumber(schema, rows, Column.ARRIVAL_TIME, row);
+      long arrivalMillis = SavedRowScan.getNumber(schema, rows, Column.ARRIVAL_TIME, row);
       if (isRejected && !hasAppendTime && arrivalMillis < timestampMillis) {
         // The row has the writer's time: the record is newer, or its producer's clock was ahead.
         return hasEqualPayload(schema, rows, row) ? Comparison.UNKNOWN : Comparison.DIFFERENT;
@@ -111,7 +104,7 @@ final class SampledRecord {
             rows.getColumn(PAYLOAD_COLUMN_INDEX),
             schema.columns().get(PAYLOAD_COLUMN_INDEX).type(),
             row);
-    return payloadHash.equals(hashValue(payload));
+    return payloadHash.equals(SavedRowScan.hashValue(payload));
   }
 
   /**
@@ -127,7 +120,7 @@ final class SampledRecord {
       if (column.fieldId() >= Column.FIRST_USER_FIELD_ID
           && Vectors.getValue(rows.getColumn(index), column.type(), row) instanceof Object value) {
         Set<HashCode> hashes = valueHashesByFieldId.get(column.fieldId());
-        if (hashes.contains(hashValue(value))) {
+        if (hashes.contains(SavedRowScan.hashValue(value))) {
           hasEqualValue = true;
         } else if (hashes.isEmpty() || !column.formerNames().isEmpty()) {
           hasUnknownValue = true;
@@ -137,14 +130,5 @@ final class SampledRecord {
       }
     }
     return hasEqualValue && !hasUnknownValue ? Comparison.EQUAL : Comparison.UNKNOWN;
-  }
-
-  private static HashCode hashValue(@Nullable Object value) {
-    return switch (value) {
-      case null -> HashCode.fromInt(0);
-      case byte[] bytes -> Hashing.murmur3_128().hashBytes(bytes);
-      case Map<?, ?> entries -> hashValue(new TreeMap<>(entries).toString());
-      default -> Hashing.murmur3_128().hashUnencodedChars(value.toString());
-    };
   }
 }

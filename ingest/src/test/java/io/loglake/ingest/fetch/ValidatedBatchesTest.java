@@ -39,7 +39,7 @@ class ValidatedBatchesTest {
     ValidatedBatches result =
         ValidatedBatches.splitRecords(
                 MemoryRecords.readableRecords(log.flip()), List.of(), 0, true, false)
-            .checkMarkers();
+            .confirmByMarkers(new MarkerIndex());
 
     assertThat(result.batches())
         .noneMatch(batch -> batch.header().baseOffset() == 0 && batch.isVisible());

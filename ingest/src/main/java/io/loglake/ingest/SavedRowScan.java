@@ -1,7 +1,8 @@
-package io.loglake.ingest.resume;
+package io.loglake.ingest;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
@@ -9,8 +10,6 @@ import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
-import io.loglake.core.table.TableSnapshot;
-import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.LongVector;
 import io.loglake.format.DataFileReader;
@@ -18,39 +17,61 @@ import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Passes sampled records the rows and rejected records that have their offsets. No index covers
- * source offsets, so it reads those two columns of every file.
+ * Finds saved rows by their source offsets. No index covers those, so it reads the two source
+ * columns of every file.
  */
-final class SavedRowScan {
+public final class SavedRowScan {
   private static final List<Column> KEY_COLUMNS =
       List.of(Column.SOURCE_PARTITION, Column.SOURCE_OFFSET);
   private static final int MAX_CONCURRENT_FILES = 4;
   private static final int PAGES_PER_REQUEST = 64;
 
   private final ObjectStore store;
-  private final Map<SourceKey, SampledRecord> recordsByKey;
+  private final Predicate<SourceKey> filter;
+  private final RowConsumer consumer;
   private final Runnable cancellationCheck;
 
-  private record SourceKey(long partition, long offset) {}
+  /** The source partition and offset of a row. */
+  public record SourceKey(int partition, long offset) {}
 
-  SavedRowScan(ObjectStore store, List<SampledRecord> records, Runnable cancellationCheck) {
+  /** Is called by several threads. */
+  @FunctionalInterface
+  public interface RowConsumer {
+    void acceptRow(SourceKey key, TableSchema schema, Batch rows, int row);
+  }
+
+  public SavedRowScan(
+      ObjectStore store,
+      Predicate<SourceKey> filter,
+      RowConsumer consumer,
+      Runnable cancellationCheck) {
     this.store = store;
+    this.filter = filter;
+    this.consumer = consumer;
     this.cancellationCheck = cancellationCheck;
-    recordsByKey =
-        Maps.uniqueIndex(records, record -> new SourceKey(record.partition, record.offset));
   }
 
-  void scanTable(TableSnapshot table) {
-    if (!recordsByKey.isEmpty()) {
-      scanFiles(table.getDefinition().schema(), table.findFiles(BucketRange.ALL, TimeRange.ALL));
-      scanFiles(TableSchema.REJECTED_RECORDS, table.getRejectedFiles());
-    }
+  public static long getNumber(TableSchema schema, Batch rows, Column column, int row) {
+    return ((LongVector) rows.getColumn(schema.getColumnIndex(column.fieldId()))).values()[row];
   }
 
-  private void scanFiles(TableSchema schema, List<DataFile> files) {
+  /** Returns the same hash for a converted value and for its saved copy. */
+  public static HashCode hashValue(@Nullable Object value) {
+    return switch (value) {
+      case null -> HashCode.fromInt(0);
+      case byte[] bytes -> Hashing.murmur3_128().hashBytes(bytes);
+      case Map<?, ?> entries -> hashValue(new TreeMap<>(entries).toString());
+      default -> Hashing.murmur3_128().hashUnencodedChars(value.toString());
+    };
+  }
+
+  public void scanFiles(TableSchema schema, List<DataFile> files) {
     files.stream()
         .gather(
             Gatherers.mapConcurrent(
@@ -78,12 +99,12 @@ final class SavedRowScan {
     long[] offsets = ((LongVector) keys.getColumn(1)).values();
     Batch rows = null;
     for (int row = 0; row < keys.rowCount(); row++) {
-      if (recordsByKey.get(new SourceKey(partitions[row], offsets[row]))
-          instanceof SampledRecord record) {
+      SourceKey key = new SourceKey((int) partitions[row], offsets[row]);
+      if (filter.test(key)) {
         if (rows == null) {
           rows = fetchRows(reader, schema.columns(), List.of(page)).decodeBatch();
         }
-        record.addSavedRow(schema, rows, row);
+        consumer.acceptRow(key, schema, rows, row);
       }
     }
   }
