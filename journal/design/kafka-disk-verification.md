@@ -42,9 +42,12 @@ controller whose metadata log is behind a broker's.
   as a reboot. So does the first start after an upgrade from a killed process. A crash of the process alone costs nothing.
 - Beside an emptied or restored catalog, the only controller waits for all brokers, and so does any node whose machine has rebooted.
 
-## Still possible (by reasoning; not reproduced in three attempts)
+## The metadata log
 
-The witness has the metadata that the broker applied, which trails its controller's acknowledgement by one round trip.
+The first witness had only the topic changes that the broker applied, which trail its controller's acknowledgement by one round trip. Three attempts
+did not hit that window, but any change without a topic, such as a setting or a block of producer ids, shows the same gap. `WitnessRaftLog` now records
+each append before Raft acknowledges it, and the witness begins before the controller starts. A clean-shutdown file no longer overrides a witness,
+because a copy can hold that of the run before. Test: `keepsMetadataWithoutATopicChangeAfterSuchARollback`.
 
 ## Tests
 
@@ -81,6 +84,5 @@ about 100 on 32 cores, so the noise hides a cost of up to about 20%. The first r
 | 1 | 243, 358, 372, 360, 416 | 290, 342, 280, 326 | 84.1, 44.5, 29.9, 30.1, 29.1 | 72.3, 42.3, 34.6, 31.0 |
 | 100 | 13,632, 19,887, 27,488, 26,961 | 13,797, 20,788, 22,715, 27,924 | 29.5, 20.9, 15.3, 14.4 | 29.4, 21.8, 15.3, 14.2 |
 
-**Untried leads.** A copy taken between `beginRun` and Kafka's deletion of the clean-shutdown file counts as confirmed. The witness omits
-metadata without a topic change, such as producer id blocks. A topic re-created after the copy keeps its old directory in the verification.
+**Untried leads.** A topic re-created after the copy keeps its old directory in the verification.
 A broker that is gone for good stays in the registry, and blocks the start after each power failure.

@@ -4,12 +4,14 @@ import io.loglake.kafka.log.LogWitness;
 import io.loglake.kafka.patch.MarkerRetainingBroker;
 import io.loglake.kafka.patch.TransactionStartTimes;
 import io.loglake.kafka.patch.ValidatingReplicaManager;
+import io.loglake.kafka.patch.WitnessRaftLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import kafka.raft.KafkaRaftManager;
 import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
@@ -22,6 +24,7 @@ import org.apache.kafka.metadata.BrokerState;
 import org.apache.kafka.raft.QuorumConfig;
 import org.apache.kafka.server.ProcessRole;
 import org.apache.kafka.server.ServerSocketFactory;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -59,7 +62,16 @@ final class KafkaInstance implements AutoCloseable {
                 QuorumConfig.parseVoterConnections(configuration.quorumConfig().voters())),
             List.of(),
             new StandardFaultHandlerFactory(),
-            ServerSocketFactory.INSTANCE);
+            ServerSocketFactory.INSTANCE) {
+          /** Scala's setter, which Kafka calls before it starts {@code manager}. */
+          @Override
+          public void raftManager_$eq(@Nullable KafkaRaftManager<ApiMessageAndVersion> manager) {
+            if (manager != null) {
+              WitnessRaftLog.wrapLog(manager.client(), witness);
+            }
+            super.raftManager_$eq(manager);
+          }
+        };
     broker = new MarkerRetainingBroker(sharedServer, witness, logValidator);
     controller =
         configuration.processRoles().contains(ProcessRole.ControllerRole)

@@ -292,6 +292,7 @@ public final class KafkaService implements AutoCloseable {
             && !recovery.isRestoredWithoutMetadata();
     if (!startsControllerFirst) {
       generation.markAsCurrent();
+      witness.beginRun();
     }
     ClockStepDetector stepDetector = new ClockStepDetector(context.clock());
     Run current = createRun(configuration, registry, acceptsDataLoss);
@@ -300,8 +301,8 @@ public final class KafkaService implements AutoCloseable {
       if (startsControllerFirst) {
         recovery.waitForOtherLeaders(registry);
         generation.markAsCurrent();
+        witness.beginRun();
       }
-      witness.beginRun();
       kafka.startBroker(health::hasSpaceForRecords);
       runTask(disk::createBallast);
       firstStart.complete(null);

@@ -142,6 +142,40 @@ class ReplicaRecoveryTest {
     }
   }
 
+  /** The copy has the last run's id, and still the clean-shutdown file of the run before it. */
+  @Test
+  void keepsMetadataWithoutATopicChangeAfterSuchARollback() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      File log = cluster.getDataDirectory(2).resolve("log").toFile();
+      File copy = directory.resolve("copy").toFile();
+      var resource = new ConfigResource(ConfigResource.Type.BROKER, "");
+      String key = "max.connections";
+      cluster.startControllers();
+      cluster.stopNodes(2);
+      FileUtils.copyDirectory(log, copy);
+      cluster.startNodes(2);
+      cluster.stopNodes(3);
+      try (Admin admin = cluster.createAdmin()) {
+        Futures.await(
+            admin.incrementalAlterConfigs(Map.of(resource, createChange(key, "777"))).all());
+      }
+      cluster.stopNodes(1, 2);
+      FileUtils.cleanDirectory(log);
+      FileUtils.copyDirectory(copy, log);
+
+      assertNode2WaitsForNode1(cluster);
+
+      try (Admin admin = cluster.createAdmin()) {
+        assertThat(
+                Futures.await(admin.describeConfigs(List.of(resource)).all())
+                    .get(resource)
+                    .get(key)
+                    .value())
+            .isEqualTo("777");
+      }
+    }
+  }
+
   @Test
   void keepsRecordsAfterARebootAndARollbackToADivergedLog() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
@@ -268,14 +302,18 @@ class ReplicaRecoveryTest {
     }
   }
 
-  private static void assertKeepsRecordsUntilNode1Returns(KafkaTestCluster cluster)
-      throws IOException {
+  private static void assertNode2WaitsForNode1(KafkaTestCluster cluster) throws IOException {
     cluster.launchNodes(2, 3);
     // A node that trusts its disk waits 5 s for an absent peer.
     assertThatThrownBy(() -> cluster.getNode(2).start().get(15, TimeUnit.SECONDS))
         .isInstanceOf(TimeoutException.class);
 
     cluster.startNodes(1);
+  }
+
+  private static void assertKeepsRecordsUntilNode1Returns(KafkaTestCluster cluster)
+      throws IOException {
+    assertNode2WaitsForNode1(cluster);
 
     try (var producer = cluster.createProducer()) {
       var result = producer.send(new ProducerRecord<>(TOPIC, new byte[1]));

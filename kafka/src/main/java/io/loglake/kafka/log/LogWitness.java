@@ -18,7 +18,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Topic;
-import org.apache.kafka.image.MetadataProvenance;
 import org.apache.kafka.server.common.TopicIdPartition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +76,7 @@ public final class LogWitness {
     }
     return Arrays.equals(
             Files.readAllBytes(runIdFile), Arrays.copyOf(content.array(), RUN_ID_BYTES))
-        && (logDirectory.hasCleanShutdown() || findUnreachedEnds().isEmpty());
+        && findUnreachedEnds().isEmpty();
   }
 
   private boolean isNewDisk() throws IOException {
@@ -140,11 +139,10 @@ public final class LogWitness {
             log.leaderEpochCache().epochForOffset(nextOffset - 1).orElse(-1), nextOffset));
   }
 
-  /** Must be called before the broker acts on the metadata of {@code provenance}. */
-  public synchronized void recordMetadataEnd(MetadataProvenance provenance) {
+  /** Like {@link #recordLogEnd}, for the metadata log. */
+  public synchronized void recordMetadataEnd(int leaderEpoch, long nextOffset) {
     writeEntry(
-        new TopicIdPartition(Uuid.METADATA_TOPIC_ID, 0),
-        new RecordedEnd(provenance.lastContainedEpoch(), provenance.lastContainedOffset() + 1));
+        new TopicIdPartition(Uuid.METADATA_TOPIC_ID, 0), new RecordedEnd(leaderEpoch, nextOffset));
   }
 
   public synchronized void recordDeletion(Uuid topicId, int partition) {

@@ -106,7 +106,6 @@ public final class ValidatingReplicaManager extends ReplicaManager {
 
   @Override
   public void applyDelta(TopicsDelta delta, MetadataImage image) {
-    witness.recordMetadataEnd(image.provenance());
     for (TopicPartition deleted : delta.localChanges(localBrokerId()).deletes()) {
       witness.recordDeletion(delta.image().getTopic(deleted.topic()).id(), deleted.partition());
     }
