@@ -1,7 +1,6 @@
 package io.loglake.ingest.fetch;
 
 import io.loglake.core.table.SourcePosition;
-import io.loglake.core.table.SourcePosition.Fingerprint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -28,12 +26,9 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the committed, still compressed batches of one topic over Kafka's own network client. It
@@ -41,8 +36,6 @@ import org.slf4j.LoggerFactory;
  * journal/design/ingest-hot-path.md). Not thread-safe.
  */
 public final class BatchFetcher implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(BatchFetcher.class);
-
   /**
    * The first version with which the broker checks for truncation, and the last with topic names.
    */
@@ -56,13 +49,6 @@ public final class BatchFetcher implements AutoCloseable {
   private static final int MAX_PARTITION_BYTES = 2 << 20;
   private static final int MAX_LOOKUP_BYTES = 64 << 10;
   private static final int MAX_WAIT_MILLIS = 300;
-  private static final long FAILURE_DELAY_MILLIS = 500;
-
-  /** After more empty responses below the log end, the fetches alternate between the replicas. */
-  private static final int MAX_EMPTY_RESPONSE_COUNT = 5;
-
-  /** After more of them, the delay is reported. Each takes up to {@link #MAX_WAIT_MILLIS}. */
-  private static final int MAX_UNREPORTED_RESPONSE_COUNT = 60;
 
   private final String topicName;
   private final Uuid topicId;
@@ -71,18 +57,18 @@ public final class BatchFetcher implements AutoCloseable {
   private final Metadata metadata;
   private final NetworkClient client;
   private final ReplicaSelector replicas;
+  private final FailureHandler failures;
+  private final MarkerVerifier markers;
+  private final ReplicaProber prober;
   private final LongConsumer byteCounter;
 
   /**
    * In fetch order. A partition that returned data goes last, so that a full response starves none.
    */
-  private final SequencedMap<Integer, Cursor> cursors = new LinkedHashMap<>();
+  private final Map<Integer, Cursor> cursors = new LinkedHashMap<>();
 
   /** When each outstanding fetch was sent, by {@link BrokerConnections#getActiveNanos}. */
   private final Map<Node, Long> requestNanosByNode = new HashMap<>();
-
-  /** Outlives a cursor, so that the stripes of a long transaction share one search. */
-  private final Map<Integer, MarkerIndex> markersByPartition = new HashMap<>();
 
   /** The brokers whose last request searched for markers. */
   private final Set<Node> searchedNodes = new HashSet<>();
@@ -113,6 +99,9 @@ public final class BatchFetcher implements AutoCloseable {
     metadata = connections.metadata;
     client = connections.client;
     replicas = new ReplicaSelector(metadata, client);
+    failures = new FailureHandler(metadata, replicas, this::addResult);
+    markers = new MarkerVerifier(failures, allowsGaps, this::addResult);
+    prober = new ReplicaProber(replicas, failures, markers, allowsGaps);
   }
 
   /**
@@ -208,7 +197,7 @@ public final class BatchFetcher implements AutoCloseable {
         boolean hasConnectionFailed = client.connectionFailed(node);
         if (!replicas.isReady(cursor, node, nowMillis)) {
           if (hasConnectionFailed) {
-            retryLater(
+            failures.retryLater(
                 cursor,
                 node,
                 client.authenticationException(node) instanceof RuntimeException failure
@@ -330,7 +319,9 @@ public final class BatchFetcher implements AutoCloseable {
       throw response.versionMismatch();
     }
     if (!(response.responseBody() instanceof FetchResponse fetch) || fetch.error() != Errors.NONE) {
-      requested.values().forEach(cursor -> retryLater(cursor, node, "The fetch request failed"));
+      requested
+          .values()
+          .forEach(cursor -> failures.retryLater(cursor, node, "The fetch request failed"));
       return;
     }
     boolean hasRoom = fetch.throttleTimeMs() == 0;
@@ -358,22 +349,23 @@ public final class BatchFetcher implements AutoCloseable {
     }
     if (cursor.pendingProbe instanceof HeaderProbe probe
         && (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)) {
-      handleProbe(cursor, node, probe, data, hasRoom);
+      byteCounter.accept(FetchResponse.recordsSize(data));
+      prober.handleProbe(cursor, node, probe, data, hasRoom);
     } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
-      handleMissingPosition(cursor, node, new FetchResult.OutOfRange(partition));
+      failures.handleMissingPosition(cursor, node, new FetchResult.OutOfRange(partition));
     } else if (error == Errors.NONE && FetchResponse.isDivergingEpoch(data)) {
-      handleDivergence(cursor, node, data.divergingEpoch().endOffset());
+      failures.handleDivergence(cursor, node, data.divergingEpoch().endOffset());
     } else if (error == Errors.NONE) {
-      if (cursor.isLogVerified(node) || verifyLogStart(cursor, node, data)) {
+      if (cursor.isLogVerified(node) || prober.verifyLogStart(cursor, node, data)) {
         handleRecords(cursor, node, data, hasRoom);
       }
     } else if (error.exception() instanceof RetriableException && error != Errors.CORRUPT_MESSAGE) {
       if (error == Errors.OFFSET_NOT_AVAILABLE) {
         cursor.confirmation.recordLaggingReplica();
       }
-      retryLater(cursor, node, error.message());
+      failures.retryLater(cursor, node, error.message());
     } else {
-      switchReplica(cursor, node, error.message());
+      failures.switchReplica(cursor, node, error.message());
     }
   }
 
@@ -381,205 +373,6 @@ public final class BatchFetcher implements AutoCloseable {
   private static RuntimeException createRollbackError(Cursor cursor) {
     return Errors.UNKNOWN_LEADER_EPOCH.exception(
         "The leader epoch of " + cursor.partition + " went back");
-  }
-
-  private void handleDivergence(Cursor cursor, Node node, long maxDivergentOffset) {
-    handleMissingPosition(
-        cursor, node, new FetchResult.Diverged(cursor.partition.partition(), maxDivergentOffset));
-  }
-
-  /** Reports {@code result} only if it comes from a leader that its followers have confirmed. */
-  private void handleMissingPosition(Cursor cursor, Node node, FetchResult result) {
-    cursor.clearVerifiedLogs();
-    getMarkers(cursor).clearMarkers();
-    if (replicas.isFallbackReplica(cursor, node)) {
-      // A follower's short log proves nothing.
-      switchReplica(cursor, node, "The replica lacks offset " + cursor.offset);
-    } else if (!replicas.isCurrentLeader(cursor, node)
-        || replicas.startEpochProbe(cursor, node) != null) {
-      cursor.missingOffsetEpoch = cursor.requestEpoch;
-    } else {
-      cursors.remove(result.partition());
-      results.add(result);
-    }
-  }
-
-  /**
-   * Handles a regular response of a replica that has not served the last batch. Returns whether the
-   * response can be used.
-   */
-  private boolean verifyLogStart(Cursor cursor, Node node, FetchResponseData.PartitionData data) {
-    Fingerprint fingerprint = Objects.requireNonNull(cursor.fingerprint);
-    if (data.logStartOffset() >= fingerprint.endOffset()) {
-      cursor.markLogVerified(node);
-      return true;
-    }
-    if (fingerprint.isLogStart() && data.logStartOffset() >= 0) {
-      handleDivergence(cursor, node, cursor.offset);
-      return false;
-    }
-    if (FetchResponse.recordsSize(data) > 0) {
-      handleEmptyResponse(cursor, node, false);
-      return false;
-    }
-    return true;
-  }
-
-  private void verifyLastBatch(
-      Cursor cursor,
-      Node node,
-      HeaderProbe.LastBatch probe,
-      FetchResponseData.PartitionData data,
-      List<RecordBatch> headers) {
-    long baseOffset = probe.fingerprint().baseOffset();
-    if (FetchResponse.isDivergingEpoch(data)) {
-      handleDivergence(cursor, node, data.divergingEpoch().endOffset());
-    } else if (FetchResponse.recordsSize(data) == 0) {
-      cursor.isLastBatchMissing = true;
-    } else {
-      switch (FingerprintCheck.compareHeaders(probe.fingerprint(), headers, allowsGaps)) {
-        case PASSED -> {
-          cursor.markLogVerified(node);
-          cursor.completedProbes.add(Map.entry(node.id(), probe));
-        }
-        case DIVERGED -> handleDivergence(cursor, node, baseOffset);
-        case CORRUPT ->
-            switchReplica(
-                cursor,
-                node,
-                "The batch at offset %d or the next one has a corrupt header"
-                    .formatted(baseOffset));
-      }
-    }
-  }
-
-  /**
-   * A broker sends the first batch of a response whole, unless its length field is corrupt. It
-   * sends no bytes while a quota delays reads from tiered storage.
-   */
-  private void handleEmptyResponse(Cursor cursor, Node node, boolean hasPartialBatch) {
-    if (++cursor.emptyResponseCount <= MAX_EMPTY_RESPONSE_COUNT) {
-      return;
-    }
-    if (hasPartialBatch) {
-      switchReplica(
-          cursor,
-          node,
-          "The batch at offset %d is corrupt: it is incomplete".formatted(cursor.offset));
-    } else if (cursor.emptyResponseCount > MAX_UNREPORTED_RESPONSE_COUNT) {
-      switchReplica(cursor, node, "The broker delays the records at offset " + cursor.offset);
-    } else {
-      cursor.failureCount++;
-    }
-  }
-
-  private void handleProbe(
-      Cursor cursor,
-      Node node,
-      HeaderProbe probe,
-      FetchResponseData.PartitionData data,
-      boolean hasRoom) {
-    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
-    byteCounter.accept(records.sizeInBytes());
-    List<RecordBatch> headers = HeaderProbe.listHeaders(records);
-    if (headers.isEmpty() && !hasRoom && data.errorCode() == Errors.NONE.code()) {
-      return;
-    }
-    cursor.pendingProbe = null;
-    String cause =
-        switch (probe) {
-          case HeaderProbe.Successor successor -> successor.findContradiction(data);
-          case HeaderProbe.BatchStart start -> start.findContradiction(headers, allowsGaps);
-          case HeaderProbe.Predecessor _,
-              HeaderProbe.CurrentEpoch _,
-              HeaderProbe.LastBatch _,
-              HeaderProbe.MarkerSearch _ ->
-              null;
-        };
-    if (cause != null) {
-      switchReplica(
-          cursor, node, "The batch at offset %d is corrupt: %s".formatted(cursor.offset, cause));
-    } else if (probe instanceof HeaderProbe.LastBatch lastBatch) {
-      verifyLastBatch(cursor, node, lastBatch, data, headers);
-    } else if (probe instanceof HeaderProbe.MarkerSearch search) {
-      continueMarkerSearch(cursor, node, search, data);
-    } else if (probe instanceof HeaderProbe.Predecessor predecessor) {
-      if (!cursor.isAtBatchStart
-          && !headers.isEmpty()
-          && headers.getFirst().nextOffset() == cursor.offset) {
-        cursor.confirmation.addPredecessor(headers.getFirst().checksum());
-      }
-      headers.stream()
-          .takeWhile(header -> header.nextOffset() <= cursor.offset)
-          .reduce((last, next) -> next.nextOffset() > last.nextOffset() ? next : last)
-          .ifPresent(header -> cursor.confirmation.recordEarlierBatch(node.id(), header));
-      cursor.pendingProbe =
-          predecessor.createNextProbe(headers, cursor.offset, Math.max(0, data.logStartOffset()));
-      if (cursor.pendingProbe == null) {
-        cursor.completedProbes.add(
-            Map.entry(node.id(), HeaderProbe.Predecessor.createFirstProbe(cursor.offset)));
-      }
-    } else {
-      cursor.completedProbes.add(Map.entry(node.id(), probe));
-    }
-  }
-
-  private void continueMarkerSearch(
-      Cursor cursor,
-      Node node,
-      HeaderProbe.MarkerSearch search,
-      FetchResponseData.PartitionData data) {
-    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
-    ValidatedBatches validated =
-        ValidatedBatches.splitRecords(records, List.of(), search.offset(), true, allowsGaps);
-    MarkerIndex markers = getMarkers(cursor);
-    markers.addBatches(validated.batches());
-    if (markers.findOutcome(search.producerId(), search.recordOffset()) != null) {
-      return;
-    }
-    cursor.pendingProbe =
-        new HeaderProbe.MarkerSearch(
-            markers.getEndOffset(), search.producerId(), search.recordOffset());
-    if (!validated.batches().isEmpty()) {
-      cursor.emptyResponseCount = 0;
-      cursors.putLast(data.partitionIndex(), cursor);
-      results.add(new FetchResult.AwaitingMarker(data.partitionIndex(), markers.getEndOffset()));
-    } else if (validated.error() instanceof String cause) {
-      switchReplica(cursor, node, cause);
-    } else if (data.highWatermark() > search.offset() && data.errorCode() == Errors.NONE.code()) {
-      handleEmptyResponse(cursor, node, records.sizeInBytes() > 0);
-    } else {
-      markers.clearMarkers();
-      switchReplica(
-          cursor,
-          node,
-          "The log has no marker for the transaction at offset " + search.recordOffset());
-    }
-  }
-
-  /**
-   * The unconfirmed batches are fetched again. If they are the majority, a {@link
-   * HeaderProbe.MarkerSearch} starts instead.
-   */
-  private ValidatedBatches confirmByMarkers(Cursor cursor, ValidatedBatches validated) {
-    MarkerIndex markers = getMarkers(cursor);
-    markers.moveStartOffset(cursor.offset);
-    ValidatedBatches confirmed = validated.confirmByMarkers(markers);
-    int confirmedCount = confirmed.batches().size();
-    if (confirmed.error() != null) {
-      // A contradicting marker may be from a log that Kafka has truncated since.
-      markers.clearMarkers();
-    } else if (2 * confirmedCount < validated.batches().size()) {
-      RecordBatch next = validated.batches().get(confirmedCount).header();
-      cursor.pendingProbe =
-          new HeaderProbe.MarkerSearch(
-              markers.getEndOffset(), next.producerId(), next.lastOffset());
-    }
-    return confirmed;
-  }
-
-  private MarkerIndex getMarkers(Cursor cursor) {
-    return markersByPartition.computeIfAbsent(cursor.partition.partition(), _ -> new MarkerIndex());
   }
 
   private void handleRecords(
@@ -595,57 +388,23 @@ public final class BatchFetcher implements AutoCloseable {
             cursor.isAtBatchStart,
             allowsGaps);
     if (checksMarkers) {
-      validated = confirmByMarkers(cursor, validated);
+      validated = markers.confirmByMarkers(cursor, validated);
       if (cursor.pendingProbe != null) {
         return;
       }
     }
     List<FetchResult.SourceBatch> batches = validated.batches();
     long endOffset = isLookupMode ? data.highWatermark() : data.lastStableOffset();
-    int leaderEpoch = replicas.getLeaderEpoch(cursor);
-    boolean hasUnexpectedHeader =
-        UnexpectedHeaders.hasUnexpectedHeader(cursor, batches, leaderEpoch, endOffset);
-    if (hasUnexpectedHeader && replicas.hasSeveralReplicas(cursor)) {
-      if (batches.getFirst().header().baseOffset() > cursor.offset
-          && cursor.offset > Math.max(0, data.logStartOffset())
-          && cursor.startProbe(node, HeaderProbe.Predecessor.createFirstProbe(cursor.offset))) {
-        return;
-      }
-      batches = cursor.confirmation.confirmBatches(node.id(), batches);
-      if (batches.isEmpty()) {
-        if (!cursor.confirmation.hasContradiction(node.id())) {
-          cursor.failureCount++;
-        } else {
-          String cause =
-              "The batch at offset %d is corrupt: its header differs between replicas"
-                  .formatted(cursor.offset);
-          LOG.warn("Cannot fetch {}: {}", cursor.partition, cause);
-          switchReplica(cursor, node, cause);
-        }
-        return;
-      }
-      hasUnexpectedHeader = !cursor.confirmation.hasSeveralResponses();
-    }
-    if (hasUnexpectedHeader) {
-      RecordBatch first = batches.getFirst().header();
-      if (UnexpectedHeaders.startBatchStartProbe(cursor, node, first, data.logStartOffset())
-          || UnexpectedHeaders.startGapProbe(cursor, node, first, data.logStartOffset())) {
-        return;
-      }
-      batches =
-          UnexpectedHeaders.confirmByProbes(
-              cursor, node, batches, leaderEpoch, endOffset, allowsGaps);
-      if (batches.isEmpty()) {
-        return;
-      }
-    }
     if (!batches.isEmpty()) {
-      acceptBatches(cursor, node, batches, endOffset);
+      batches = prober.confirmHeaders(cursor, node, data, batches, endOffset);
+      if (!batches.isEmpty()) {
+        acceptBatches(cursor, node, batches, endOffset);
+      }
     } else if (validated.error() instanceof String cause) {
-      switchReplica(cursor, node, cause);
+      failures.switchReplica(cursor, node, cause);
     } else if (endOffset > cursor.offset) {
       if (hasRoom) {
-        handleEmptyResponse(cursor, node, records.sizeInBytes() > 0);
+        failures.handleEmptyResponse(cursor, node, records.sizeInBytes() > 0);
       }
     } else if (replicas.isFallbackReplica(cursor, node)) {
       // An empty response of a follower does not resolve the leader's failure.
@@ -668,38 +427,21 @@ public final class BatchFetcher implements AutoCloseable {
     }
     cursor.advancePastBatch(batches.getLast());
     cursor.markLogVerified(node);
-    cursors.remove(partition);
-    if (!isLookupMode) {
-      cursors.put(partition, cursor);
-    }
-    results.add(
-        new FetchResult.Batches(partition, batches, Math.max(0, endOffset - cursor.offset)));
+    addResult(new FetchResult.Batches(partition, batches, Math.max(0, endOffset - cursor.offset)));
   }
 
-  /** Handles an error that new metadata or time resolves. */
-  private void retryLater(Cursor cursor, Node node, String cause) {
-    if (cursor.failureCount > 0) {
-      cursor.failureCount++;
+  private void addResult(FetchResult result) {
+    int partition = result.partition();
+    if (result instanceof FetchResult.OutOfRange || result instanceof FetchResult.Diverged) {
+      cursors.remove(partition);
+      markers.clearMarkers(partition);
+    } else if (result instanceof FetchResult.Batches
+        || result instanceof FetchResult.AwaitingMarker) {
+      Cursor cursor = cursors.remove(partition);
+      if (!isLookupMode) {
+        cursors.put(partition, cursor);
+      }
     }
-    reportFailure(cursor, node, cause, BrokerConnections.RETRY_DELAY_MILLIS);
-    metadata.requestUpdate(false);
-  }
-
-  /** Handles an error that {@code node} would repeat. */
-  private void switchReplica(Cursor cursor, Node node, String cause) {
-    if (cursor.failureCount++ == 0) {
-      LOG.warn("Cannot fetch {} from broker {}: {}", cursor.partition, node.id(), cause);
-    }
-    reportFailure(cursor, node, cause, FAILURE_DELAY_MILLIS);
-  }
-
-  private void reportFailure(Cursor cursor, Node node, String cause, long delayMillis) {
-    cursor.retryNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
-    cursor.hasReportedSuccess = false;
-    cursor.pendingProbe = null;
-    results.add(
-        new FetchResult.Failed(
-            cursor.partition.partition(),
-            "Cannot fetch from Kafka broker %d: %s".formatted(node.id(), cause)));
+    results.add(result);
   }
 }
