@@ -61,7 +61,7 @@ The generator gave differences of the same description as the nine, with these c
 | Cause | Result |
 |---|---|
 | The key `a AND true` was not found inside a larger `AND`. | Fixed by removing neutral operands. Of 3,928 queries over conditions, different rows fell from 9 to 4, and answers where PostgreSQL reports an error rose from 181 to 299. |
-| PostgreSQL recomputes a key that has a subquery, or that a nested `OR` absorbs; we use the key's NULL. | Open as TS2. |
+| PostgreSQL recomputes a key that has a subquery, or that a nested `OR` absorbs; we use the key's NULL. | TS2, fixed in [recomputed-group-keys.md](recomputed-group-keys.md). |
 | PostgreSQL omits the sort for `PARTITION BY` a constant key, and splits the NULL partition. | Its own error, seen in `EXPLAIN` and in its rows. No test. |
 
 A subquery in `PARTITION BY` now parses. A map's origin survives `CASE`, `coalesce`, `UNION` and `jsonb_each`, but not a recursive term (TS3).

@@ -145,14 +145,12 @@ SELECT 'int'::regtype, 'pg_catalog.int8[]'::regtype, 'VARCHAR(3)'::regtype::oid,
   }
 
   @Test
-  @ExpectedFailure("TS2")
   void recomputesAGroupKeyWithASubqueryInsideAnExpression() {
     comparison.assertSameResults(
         "SELECT coalesce((SELECT 2), day) + 1 FROM day_sales GROUP BY day, ROLLUP (coalesce((SELECT 2), day)) ORDER BY 1");
   }
 
   @Test
-  @ExpectedFailure("TS2")
   void recomputesAGroupKeyInsideANestedOr() {
     comparison.assertSameResults(
         "SELECT (day > 1 OR day < 0) OR (day > 1 OR day < 0) FROM day_sales GROUP BY GROUPING SETS (day > 1 OR day < 0, day) ORDER BY 1");

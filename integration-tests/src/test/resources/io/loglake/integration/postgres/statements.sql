@@ -178,8 +178,17 @@ SELECT day, note, (day, note) < ANY (SELECT day, note FROM day_sales WHERE day =
 SELECT day = 1, count(*) FROM day_sales GROUP BY GROUPING SETS (1 = day, day) ORDER BY 1, 2
 SELECT day <= 1, count(*) FROM day_sales GROUP BY GROUPING SETS (NOT day > 1, day) ORDER BY 1, 2
 SELECT s.day = 1, count(*) FILTER (WHERE 1 = day) FROM day_sales s GROUP BY GROUPING SETS (day = 1, day) ORDER BY 1, 2
-SELECT NOT (c > 5), c FROM (VALUES (1), (9)) t (c) GROUP BY GROUPING SETS (c > 5, c) -- refused
-SELECT c IS NOT NULL FROM (VALUES (1), (9)) t (c) GROUP BY CUBE (c IS NULL, c) -- refused
+SELECT NOT (c > 5), c FROM (VALUES (1), (9)) t (c) GROUP BY GROUPING SETS (c > 5, c) ORDER BY 1, 2
+SELECT day IS NOT NULL, day BETWEEN 1 AND 2 AND day > 0 FROM day_sales GROUP BY day, ROLLUP (day IS NULL, day BETWEEN 1 AND 2) ORDER BY 1, 2
+SELECT NOT (day <= 1 OR day = 9), (day > ANY (ARRAY[1, 5])) = false FROM day_sales GROUP BY day > 1, ROLLUP (day) ORDER BY 1, 2
+SELECT day = 1 OR day > ANY (ARRAY[1, 5]) FROM day_sales GROUP BY day, ROLLUP (day > ANY (ARRAY[1, 5])) ORDER BY 1
+SELECT day, count(*) FROM day_sales GROUP BY day, ROLLUP (day > 1 AND day < 9) HAVING day > 1 AND day < 9 ORDER BY 1
+SELECT note, NOT (day > 1), day + (SELECT 2) + 1 FROM day_sales GROUP BY day > 1, day + (SELECT 2), ROLLUP (note) ORDER BY 1, 2, 3
+SELECT NOT EXISTS (SELECT 1 FROM day_sales b WHERE b.day > a.day) FROM day_sales a GROUP BY ROLLUP (day, EXISTS (SELECT 1 FROM day_sales b WHERE b.day > a.day)) ORDER BY 1
+SELECT day + (SELECT 2) + 1 FROM day_sales GROUP BY ROLLUP (day + (SELECT 2)) -- refused
+SELECT day + (SELECT 2), day + (SELECT 2) FROM day_sales GROUP BY ROLLUP (day + (SELECT 2)) -- refused
+SELECT day FROM day_sales GROUP BY day, ROLLUP (day > 1 AND day < 9) HAVING (day > 1 AND day < 9) OR (day > 1 AND day = 9) -- refused
+SELECT c IS NOT NULL FROM (VALUES (1), (9)) t (c) GROUP BY CUBE (c IS NULL, c) ORDER BY 1
 SELECT coalesce(current_date::text, 'total') FROM (VALUES (1)) t (c) GROUP BY ROLLUP (current_date) ORDER BY 1
 SELECT coalesce(upper('a'), 'total') FROM (VALUES (1)) t (c) GROUP BY ROLLUP (upper('a')) ORDER BY 1
 SELECT floor(random() * 3) IN (0, 1, 2, c) FROM (VALUES (1), (9)) t (c) -- refused

@@ -25,6 +25,9 @@ final class BoundExpressions {
   /** Its arguments are the result of an evaluated subquery, and a unique name. */
   static final String SUBQUERY_VALUE = "subquery_value";
 
+  private static final Literal ARRAY_COMPARISON = new Literal("ANY", DataType.VARCHAR);
+  private static final Literal ROW_COMPARISON = new Literal("ROW", DataType.VARCHAR);
+
   private static final Set<String> MIXED_TYPE_OPERATORS =
       Set.of("+", "-", "*", "/", "=", "<>", "<", "<=", ">", ">=", "is_distinct_from");
 
@@ -40,6 +43,26 @@ final class BoundExpressions {
 
   static Expression createOr(List<Expression> operands) {
     return operands.isEmpty() ? Predicates.FALSE : new Call("or", operands, DataType.BOOLEAN);
+  }
+
+  /** Marks the AND or OR of ANY or ALL over an array, which is one operator in PostgreSQL. */
+  static Expression createArrayComparison(Expression comparisons) {
+    return new Call(IDENTITY_OPERATOR, List.of(comparisons, ARRAY_COMPARISON), DataType.BOOLEAN);
+  }
+
+  /** Marks the OR of an ordering comparison of rows, which is one operator in PostgreSQL. */
+  static Expression createRowComparison(Expression comparisons) {
+    return new Call(IDENTITY_OPERATOR, List.of(comparisons, ROW_COMPARISON), DataType.BOOLEAN);
+  }
+
+  static boolean isRowComparison(Call call) {
+    return call.function().equals(IDENTITY_OPERATOR)
+        && call.arguments().getLast().equals(ROW_COMPARISON);
+  }
+
+  static boolean isArrayComparison(Call call) {
+    return call.function().equals(IDENTITY_OPERATOR)
+        && call.arguments().getLast().equals(ARRAY_COMPARISON);
   }
 
   /** Returns unary plus or COLLATE. An untyped literal stays one. */

@@ -40,11 +40,8 @@ final class GroupKeyMatcher {
   GroupKeyMatcher(Collection<Expression> keys) {
     for (Expression key : keys) {
       Expression folded = foldImmutableConstants(key);
-      // PostgreSQL evaluates each mention of a subquery separately.
-      if (!(folded instanceof Literal)
-          && !(containsSubqueryValue(folded)
-              && ScalarExpressions.findColumns(List.of(folded)).isEmpty())) {
-        keyByFoldedForm.putIfAbsent(negateComparison(folded), key);
+      if (!(folded instanceof Literal)) {
+        keyByFoldedForm.putIfAbsent(normalizeCondition(folded), key);
       }
     }
   }
@@ -53,12 +50,39 @@ final class GroupKeyMatcher {
    * Returns the key that equals {@code node}, a part of a {@link #foldImmutableConstants} result.
    */
   @Nullable Expression findKey(Expression node) {
-    return node instanceof Literal ? null : keyByFoldedForm.get(negateComparison(node));
+    return node instanceof Literal ? null : keyByFoldedForm.get(normalizeCondition(node));
+  }
+
+  /**
+   * Returns whether PostgreSQL may split or form a key when it factors the common conjuncts out of
+   * an OR in {@code filter}.
+   */
+  boolean canFactorKey(Expression filter) {
+    return keyByFoldedForm.keySet().stream().anyMatch(GroupKeyMatcher::isConnective)
+        && hasCommonConjunct(normalizeCondition(filter));
+  }
+
+  private static boolean hasCommonConjunct(Expression condition) {
+    if (!(condition instanceof Call call) || !isConnective(call)) {
+      return false;
+    }
+    List<Expression> common = new ArrayList<>(listOperands(call.arguments().getFirst(), "and"));
+    call.arguments().forEach(operand -> common.retainAll(listOperands(operand, "and")));
+    return (call.function().equals("or") && !common.isEmpty())
+        || call.arguments().stream().anyMatch(GroupKeyMatcher::hasCommonConjunct);
+  }
+
+  private static boolean isConnective(Expression node) {
+    return ScalarExpressions.isCall(node, "and") || ScalarExpressions.isCall(node, "or");
+  }
+
+  private static List<Expression> listOperands(Expression node, String connective) {
+    return ScalarExpressions.isCall(node, connective) ? ((Call) node).arguments() : List.of(node);
   }
 
   /**
    * Replaces the parts that have the same value in every statement, and removes those that cannot
-   * affect an AND or OR.
+   * affect an AND, an OR or a comparison of booleans.
    */
   static Expression foldImmutableConstants(Expression expression) {
     if (!(expression instanceof Call call)) {
@@ -72,18 +96,21 @@ final class GroupKeyMatcher {
         return arguments.isEmpty() ? neutral : arguments.getFirst();
       }
     }
+    if (call.function().equals("=") || call.function().equals("<>")) {
+      for (Expression constant : List.of(Predicates.TRUE, Predicates.FALSE)) {
+        if (!arguments.stream().allMatch(Literal.class::isInstance) && arguments.remove(constant)) {
+          return constant.equals(Predicates.TRUE) == call.function().equals("=")
+              ? arguments.getFirst()
+              : BoundExpressions.createNot(arguments.getFirst());
+        }
+      }
+    }
     Call result = new Call(call.function(), arguments, call.type());
     return arguments.stream().anyMatch(Literal.class::isInstance)
             && !isStable(call)
             && ExpressionSimplifier.simplifyCall(result) instanceof Literal value
         ? value
         : result;
-  }
-
-  private static boolean containsSubqueryValue(Expression expression) {
-    return expression instanceof Call call
-        && (call.function().equals(BoundExpressions.SUBQUERY_VALUE)
-            || call.arguments().stream().anyMatch(GroupKeyMatcher::containsSubqueryValue));
   }
 
   private static boolean isStable(Call call) {
@@ -98,13 +125,28 @@ final class GroupKeyMatcher {
             && call.arguments().stream().anyMatch(argument -> argument.type().withTimeZone()));
   }
 
-  /** {@code NOT a > b} and {@code a <= b} are one key in PostgreSQL. */
-  private static Expression negateComparison(Expression node) {
-    return node instanceof Call call
-            && call.function().equals("not")
-            && call.arguments().getFirst() instanceof Call operand
-            && ScalarExpressions.COMPARISONS.contains(operand.function())
-        ? Predicates.createNot(operand)
-        : node;
+  /**
+   * Pushes NOT down and flattens AND and OR: {@code NOT a > b} and {@code a <= b} are one key in
+   * PostgreSQL. Unlike {@link Predicates}, this keeps repeated operands.
+   */
+  private static Expression normalizeCondition(Expression node) {
+    return normalizeCondition(node, ConditionPosition.OPERAND);
+  }
+
+  private static Expression normalizeCondition(Expression node, ConditionPosition position) {
+    if (node instanceof Call call) {
+      ConditionPosition operandPosition = position.enterCall(call);
+      if (call.function().equals("not")) {
+        return normalizeCondition(call.arguments().getFirst(), operandPosition);
+      }
+      if (operandPosition.connective() instanceof String connective) {
+        List<Expression> operands = new ArrayList<>();
+        for (Expression argument : call.arguments()) {
+          operands.addAll(listOperands(normalizeCondition(argument, operandPosition), connective));
+        }
+        return new Call(connective, operands, DataType.BOOLEAN);
+      }
+    }
+    return position.isNegated() ? Predicates.createNot(node) : node;
   }
 }

@@ -5,20 +5,22 @@ import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.AggregateFunction;
 import io.loglake.sql.plan.ColumnAllocator;
-import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -28,6 +30,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
+import org.jspecify.annotations.Nullable;
 
 /** Binds GROUP BY, and rewrites the expressions that are evaluated after it. */
 final class GroupingBinder {
@@ -142,23 +145,104 @@ final class GroupingBinder {
   Expression rewriteTerm(Expression term) {
     return hasSeveralSets() && columnByKey.get(term) instanceof ColumnReference key
         ? key
-        : rewriteExpression(term);
+        : rewriteExpression(term, null);
   }
 
-  /** Returns {@code expression} in terms of the group keys and aggregates. */
-  Expression rewriteExpression(Expression expression) {
-    return ScalarExpressions.replaceSubexpressions(
+  /** Returns the HAVING {@code condition} in terms of the group keys and aggregates. */
+  Expression rewriteCondition(Expression condition) {
+    Expression folded = GroupKeyMatcher.foldImmutableConstants(condition);
+    Expression rewritten = rewriteNode(folded, ConditionPosition.FILTER, null);
+    if (hasSeveralSets() && readsOptionalKey(rewritten) && matcher.canFactorKey(folded)) {
+      throw BindErrors.createUnsupportedError(
+          select,
+          "a HAVING that repeats a condition in each operand of an OR, with an AND or OR as a key of grouping sets,");
+    }
+    return rewritten;
+  }
+
+  /** PostgreSQL takes only one of several equal select items as a key that has a subquery. */
+  void checkRepeatedSubqueries(List<Expression> items) {
+    for (Expression key : columnByKey.keySet()) {
+      if (hasSeveralSets() && Collections.frequency(items, key) > 1 && containsSubquery(key)) {
+        throw BindErrors.createUnsupportedError(
+            select, "selecting a key of grouping sets twice, if it has a subquery,");
+      }
+    }
+  }
+
+  private Expression rewriteExpression(
+      Expression expression, @Nullable List<Field> ungroupedFields) {
+    return rewriteNode(
         GroupKeyMatcher.foldImmutableConstants(expression),
-        node -> {
-          if (matcher.findKey(node) instanceof Expression key) {
-            return columnByKey.get(key);
-          }
-          if (negatesOptionalKey(node)) {
-            throw BindErrors.createUnsupportedError(
-                select, "negating a condition that only some grouping sets contain");
-          }
-          return node instanceof ColumnReference column ? rewriteColumn(column) : null;
-        });
+        ConditionPosition.OPERAND,
+        ungroupedFields);
+  }
+
+  /**
+   * Returns {@code node} in terms of the group keys and aggregates. An ungrouped column is added to
+   * {@code ungroupedFields}, or is an error if that is null.
+   */
+  private Expression rewriteNode(
+      Expression node, ConditionPosition position, @Nullable List<Field> ungroupedFields) {
+    if (position.isNegated()
+        && matcher.findKey(BoundExpressions.createNot(node)) instanceof Expression negatedKey
+        && !position.isFlattened(node)
+        && !containsSubquery(node)) {
+      return BoundExpressions.createNot(Objects.requireNonNull(columnByKey.get(negatedKey)));
+    }
+    Expression key = matcher.findKey(node);
+    if (key == null) {
+      return rewriteOperands(node, position, ungroupedFields);
+    }
+    ColumnReference keyColumn = Objects.requireNonNull(columnByKey.get(key));
+    if (!hasSeveralSets() || !(position.isRestructured(node) || containsSubquery(node))) {
+      return keyColumn;
+    }
+    // PostgreSQL's planner does not recognize the key here, and computes it from its operands.
+    List<Field> ungroupedOperands = new ArrayList<>();
+    Expression recomputed = rewriteOperands(node, position, ungroupedOperands);
+    if (!isOptionalKey(key) && !readsOptionalKey(recomputed)) {
+      return keyColumn;
+    }
+    if (!ungroupedOperands.isEmpty()) {
+      // PostgreSQL would read the column from an arbitrary row of the group. The negation of a key
+      // gets the result of standard SQL instead.
+      if (position.isNegated() && !position.isFlattened(node) && !containsSubquery(node)) {
+        return keyColumn;
+      }
+      throw BindErrors.createUnsupportedError(
+          select,
+          "recomputing a key of grouping sets from the ungrouped column \"%s\" (compute the key in a subquery in FROM)"
+              .formatted(ungroupedOperands.getFirst().name()));
+    }
+    return recomputed;
+  }
+
+  private Expression rewriteOperands(
+      Expression node, ConditionPosition position, @Nullable List<Field> ungroupedFields) {
+    if (node instanceof Call call) {
+      ConditionPosition operandPosition = position.enterCall(call);
+      List<Expression> operands = new ArrayList<>(call.arguments().size());
+      for (Expression operand : call.arguments()) {
+        operands.add(
+            operandPosition.isGenerated()
+                ? rewriteOperands(operand, operandPosition, ungroupedFields)
+                : rewriteNode(operand, operandPosition, ungroupedFields));
+      }
+      return new Call(call.function(), operands, call.type());
+    }
+    return node instanceof ColumnReference column ? rewriteColumn(column, ungroupedFields) : node;
+  }
+
+  private boolean containsSubquery(Expression node) {
+    if (node instanceof Call call) {
+      return call.function().equals(BoundExpressions.SUBQUERY_VALUE)
+          || call.arguments().stream().anyMatch(this::containsSubquery);
+    }
+    DeferredColumns.Definition definition =
+        node instanceof ColumnReference column ? deferred.findDefinition(column) : null;
+    return definition instanceof DeferredColumns.Exists
+        || definition instanceof DeferredColumns.SubqueryAggregates;
   }
 
   private static boolean isConstant(Expression key) {
@@ -167,11 +251,7 @@ final class GroupingBinder {
   }
 
   private void checkConstantOperand(Expression operand) {
-    if (hasSeveralSets()
-        && ScalarExpressions.readsAny(
-            rewriteExpression(operand),
-            ScalarExpressions.findColumns(
-                Maps.filterKeys(columnByKey, this::isOptionalKey).values()))) {
+    if (hasSeveralSets() && readsOptionalKey(rewriteExpression(operand, null))) {
       throw BindErrors.createUnsupportedError(
           select,
           "a key that only some grouping sets contain, in an argument that must be constant,");
@@ -183,40 +263,33 @@ final class GroupingBinder {
     return !groupingSets.stream().allMatch(keys -> keys.contains(key));
   }
 
-  /** PostgreSQL simplifies such a negation first, and so computes it from the key's operands. */
-  private boolean negatesOptionalKey(Expression node) {
-    return node instanceof Expression.Call call
-        && (call.function().equals("not")
-            || (call.function().equals("=") && call.arguments().contains(Predicates.FALSE))
-            || (call.function().equals("<>") && call.arguments().contains(Predicates.TRUE)))
-        && call.arguments().stream().anyMatch(this::containsOptionalCondition);
+  private boolean readsOptionalKey(Expression rewritten) {
+    return deferred
+        .findColumnsTransitively(List.of(rewritten))
+        .intersects(
+            ScalarExpressions.findColumns(
+                Maps.filterKeys(columnByKey, this::isOptionalKey).values()));
   }
 
-  /** Searches AND and OR for an optional key that can also be computed from the other keys. */
-  private boolean containsOptionalCondition(Expression condition) {
-    if (!(condition instanceof Expression.Call call)) {
-      return false;
-    }
-    if (matcher.findKey(call) instanceof Expression key) {
-      return isOptionalKey(key)
-          && ScalarExpressions.readsOnly(
-              key,
-              ScalarExpressions.findColumns(Sets.difference(columnByKey.keySet(), Set.of(key))));
-    }
-    return (call.function().equals("and") || call.function().equals("or"))
-        && call.arguments().stream().anyMatch(this::containsOptionalCondition);
-  }
-
-  private Expression rewriteColumn(ColumnReference column) {
+  private Expression rewriteColumn(ColumnReference column, @Nullable List<Field> ungroupedFields) {
     if (deferred.findDefinition(column) != null) {
-      if (!rewrittenPlaceholders.containsKey(column)) {
-        rewrittenPlaceholders.put(
-            column, deferred.transformOperands(column, this::rewriteExpression, this::rewriteTerm));
+      // A cached result would not report its ungrouped columns again.
+      Map<ColumnReference, ColumnReference> results =
+          ungroupedFields == null ? rewrittenPlaceholders : new HashMap<>();
+      if (!results.containsKey(column)) {
+        results.put(
+            column,
+            deferred.transformOperands(
+                column, operand -> rewriteExpression(operand, ungroupedFields), this::rewriteTerm));
       }
-      return rewrittenPlaceholders.getOrDefault(column, column);
+      return results.getOrDefault(column, column);
     }
     for (Field field : scope.fields()) {
       if (field.value().equals(column)) {
+        if (ungroupedFields != null) {
+          ungroupedFields.add(field);
+          return column;
+        }
         throw BindErrors.createError(
             ErrorCode.GROUPING_ERROR,
             findReference(field.name()),

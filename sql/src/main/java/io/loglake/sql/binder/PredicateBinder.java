@@ -177,10 +177,12 @@ final class PredicateBinder {
     return operator.equals("=")
         ? createIn(value, elements)
         : ScalarExpressions.checkSize(
-            BoundExpressions.createOr(
-                elements.stream()
-                    .map(element -> coercion.createCall(operator, requireStable(value), element))
-                    .toList()));
+            BoundExpressions.createArrayComparison(
+                BoundExpressions.createOr(
+                    elements.stream()
+                        .map(
+                            element -> coercion.createCall(operator, requireStable(value), element))
+                        .toList())));
   }
 
   /**
@@ -266,9 +268,10 @@ final class PredicateBinder {
               .map(pattern -> applyNegation.apply(coercion.createCall(function, value, pattern)))
               .toList();
       return ScalarExpressions.checkSize(
-          FunctionBinder.getFunctionName(quantifier).equals("all")
-              ? BoundExpressions.createAnd(matches)
-              : BoundExpressions.createOr(matches));
+          BoundExpressions.createArrayComparison(
+              FunctionBinder.getFunctionName(quantifier).equals("all")
+                  ? BoundExpressions.createAnd(matches)
+                  : BoundExpressions.createOr(matches)));
     }
     return applyNegation.apply(
         coercion.createCall(function, expressions.bindExpressions(call.getOperandList())));
@@ -302,11 +305,12 @@ final class PredicateBinder {
           case "<>" ->
               BoundExpressions.createOr(List.of(BoundExpressions.createNot(firstEquals), rest));
           default ->
-              BoundExpressions.createOr(
-                  List.of(
-                      coercion.createCall(
-                          operator.substring(0, 1), left.getFirst(), right.getFirst()),
-                      BoundExpressions.createAnd(List.of(firstEquals, rest))));
+              BoundExpressions.createRowComparison(
+                  BoundExpressions.createOr(
+                      List.of(
+                          coercion.createCall(
+                              operator.substring(0, 1), left.getFirst(), right.getFirst()),
+                          BoundExpressions.createAnd(List.of(firstEquals, rest)))));
         });
   }
 

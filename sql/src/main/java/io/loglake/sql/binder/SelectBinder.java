@@ -109,14 +109,14 @@ final class SelectBinder {
               binder, deferred, scope, select, key -> bindGroupKey(key, expressions, scope));
       checkRepeatedKeys(select, grouping.hasSeveralSets());
       relation = grouping.createAggregate(relation);
+      grouping.checkRepeatedSubqueries(items);
       items.replaceAll(
           item -> allocator.getDeclaredTypes().inheritType(grouping.rewriteTerm(item), item));
       distinctKeys.replaceAll(grouping::rewriteTerm);
       ordering = Ordering.transformAll(ordering, grouping::rewriteTerm);
       relation =
           deferred.attachFilter(
-              relation,
-              ExpressionSimplifier.simplifyExpression(grouping.rewriteExpression(having)));
+              relation, ExpressionSimplifier.simplifyExpression(grouping.rewriteCondition(having)));
     }
     (keywords.size() == 1 ? items : distinctKeys)
         .replaceAll(key -> JsonOperands.createGroupKey(binder.getCoercion(), key));
