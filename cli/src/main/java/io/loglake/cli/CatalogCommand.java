@@ -2,7 +2,7 @@ package io.loglake.cli;
 
 import io.loglake.catalog.RestoreOptions;
 import io.loglake.server.ClusterConnection;
-import io.loglake.server.ClusterLocation;
+import io.loglake.server.local.ClusterLocation;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

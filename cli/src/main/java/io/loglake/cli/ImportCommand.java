@@ -5,7 +5,7 @@ import io.loglake.importer.ImportOptions;
 import io.loglake.importer.ImportOptions.DecimalMark;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.server.ClusterConnection;
-import io.loglake.server.ClusterLocation;
+import io.loglake.server.local.ClusterLocation;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;

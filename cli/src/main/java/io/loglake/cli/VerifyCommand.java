@@ -4,7 +4,7 @@ import io.loglake.compaction.TableVerifier;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.server.ClusterConnection;
-import io.loglake.server.ClusterLocation;
+import io.loglake.server.local.ClusterLocation;
 import java.io.PrintWriter;
 import java.util.Locale;
 import picocli.CommandLine.Command;

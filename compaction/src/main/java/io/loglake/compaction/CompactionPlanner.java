@@ -78,7 +78,7 @@ final class CompactionPlanner implements AutoCloseable {
 
   private final long startMillis;
   private final LongSupplier retentionMillis;
-  private volatile double maxDebt;
+  private volatile double maxBacklog;
 
   /** The times of the failures to reach the store or a writer since the last committed merge. */
   private LongSummaryStatistics outageMillis = new LongSummaryStatistics();
@@ -113,8 +113,8 @@ final class CompactionPlanner implements AutoCloseable {
     return reservations;
   }
 
-  double getMaxDebt() {
-    return maxDebt;
+  double getMaxBacklog() {
+    return maxBacklog;
   }
 
   /** Returns for how long jobs have kept failing with {@code UNAVAILABLE} while none committed. */
@@ -165,7 +165,7 @@ final class CompactionPlanner implements AutoCloseable {
     }
     dispatcher.dispatchTasks();
     int slotCount = dispatcher.countSlots();
-    Map<Long, Double> debts = new HashMap<>();
+    Map<Long, Double> backlogs = new HashMap<>();
     // Opened after the changes were applied, so its schemas have the columns of every known file.
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
       fileSets.keySet().removeIf(key -> snapshot.findTable(key.tableId()).isEmpty());
@@ -175,9 +175,9 @@ final class CompactionPlanner implements AutoCloseable {
       for (TableSnapshot table : tables) {
         long tableId = table.getDefinition().tableId();
         try {
-          debts.put(
+          backlogs.put(
               tableId,
-              DebtPublisher.computeDebt(
+              BacklogPublisher.computeBacklog(
                   settings,
                   planFileSet(table, new MergeCandidates.Key(tableId, false), slotCount, nowMillis)
                       .listLevel0Files(),
@@ -192,8 +192,8 @@ final class CompactionPlanner implements AutoCloseable {
         }
       }
     }
-    maxDebt = debts.values().stream().reduce(0.0, Math::max);
-    DebtPublisher.publishDebts(catalog, debts);
+    maxBacklog = backlogs.values().stream().reduce(0.0, Math::max);
+    BacklogPublisher.publishBacklogs(catalog, backlogs);
   }
 
   private MergeCandidates planFileSet(

@@ -1,6 +1,7 @@
 package io.loglake.compaction;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CompactionBacklog;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
@@ -95,13 +96,16 @@ public final class CompactionService implements AutoCloseable {
           });
       Gauge.builder(
               "loglake.compaction.debt",
-              () -> service.planner instanceof CompactionPlanner current ? current.getMaxDebt() : 0)
+              () ->
+                  service.planner instanceof CompactionPlanner current
+                      ? current.getMaxBacklog()
+                      : 0)
           .register(context.meterRegistry());
       service.scheduleStep(service.lease::renewLease, PlannerLease.RENEWAL_INTERVAL);
       service.scheduleStep(service::updatePeerTime, PEER_CLOCK_INTERVAL);
       service.scheduleStep(service::planJobs, PLANNING_INTERVAL);
     } else {
-      service.scheduleStep(service::clearDebts, PlannerLease.DURATION);
+      service.scheduleStep(service::clearBacklogs, PlannerLease.DURATION);
     }
     return service;
   }
@@ -145,10 +149,10 @@ public final class CompactionService implements AutoCloseable {
     current.reportProgress(lease);
   }
 
-  /** If no writer compacts, debts from an earlier run would slow ingest for ever. */
-  private void clearDebts() {
-    if (!catalog.getProperties(DebtPublisher.KEY_PREFIX).isEmpty() && lease.renewLease()) {
-      DebtPublisher.publishDebts(catalog, Map.of());
+  /** If no writer compacts, backlogs from an earlier run would slow ingest for ever. */
+  private void clearBacklogs() {
+    if (!catalog.getProperties(CompactionBacklog.KEY_PREFIX).isEmpty() && lease.renewLease()) {
+      BacklogPublisher.publishBacklogs(catalog, Map.of());
       lease.releaseLease();
     }
   }

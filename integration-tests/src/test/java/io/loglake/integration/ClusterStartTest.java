@@ -10,6 +10,7 @@ import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.ClusterStatus;
 import io.loglake.server.local.LaunchCustomizer;
 import io.loglake.server.local.LocalCluster;
+import io.loglake.testing.TestCertificates;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -154,7 +155,7 @@ class ClusterStartTest {
   void restartAppliesACertificateThatWasRenewedInPlace(@TempDir Path directory) throws IOException {
     String certificate = directory.resolve("node.pem").toString();
     String key = directory.resolve("node.key").toString();
-    Programs.createCertificate(certificate, key);
+    TestCertificates.createCertificate("loglake", certificate, key);
     try (TestCluster cluster =
         TestCluster.start(
             TestCluster.SMALL
@@ -165,21 +166,21 @@ class ClusterStartTest {
       String oldPem = Files.readString(Path.of(certificate));
       Path bundle = directory.resolve("bundle.pem");
       String otherKey = directory.resolve("other.key").toString();
-      Programs.createCertificate(bundle.toString(), otherKey);
+      TestCertificates.createCertificate("loglake", bundle.toString(), otherKey);
       Files.writeString(bundle, oldPem, StandardOpenOption.APPEND);
       nodes.start(ClusterOptions.DEFAULTS.withSetting("tls.ca_file", bundle.toString()));
       assertThat(nodes.getRestartGroups()).hasSameSizeAs(nodes.getNodeIds());
 
       // The bundle trusts both certificates, but the running nodes trust only the old one.
-      Programs.createCertificate(certificate, key);
+      TestCertificates.createCertificate("loglake", certificate, key);
       Files.writeString(bundle, oldPem + Files.readString(Path.of(certificate)));
       assertThat(nodes.getRestartGroups()).containsExactly(nodes.getNodeIds());
 
       nodes.start(ClusterOptions.DEFAULTS.withSetting("tls.ca_file", certificate));
-      Programs.createCertificate(certificate, otherKey);
+      TestCertificates.createCertificate("loglake", certificate, otherKey);
       assertThatThrownBy(nodes::getRestartGroups).hasMessageContaining("must match tls.key_file");
 
-      Programs.createCertificate(certificate, key);
+      TestCertificates.createCertificate("loglake", certificate, key);
       assertThat(nodes.getRestartGroups()).containsExactly(nodes.getNodeIds());
       assertThat(nodes.getStatus().nodes()).allMatch(node -> node.state().equals("up"));
 
@@ -194,7 +195,7 @@ class ClusterStartTest {
   void trustsACertificateFileThatAlsoHoldsItsKey(@TempDir Path directory) throws IOException {
     Path certificate = directory.resolve("node.pem");
     Path combined = directory.resolve("combined.pem");
-    Programs.createCertificate(certificate.toString(), combined.toString());
+    TestCertificates.createCertificate("loglake", certificate.toString(), combined.toString());
     Files.writeString(combined, Files.readString(certificate), StandardOpenOption.APPEND);
 
     assertThat(TlsChecks.isTrusted(combined.toString(), certificate.toString())).isTrue();

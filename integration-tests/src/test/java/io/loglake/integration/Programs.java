@@ -115,28 +115,4 @@ public final class Programs {
           exception);
     }
   }
-
-  /** Writes a new self-signed certificate for 127.0.0.1, as docs/operations/security.md does. */
-  static void createCertificate(String certificate, String key) {
-    run(
-            List.of(
-                "openssl",
-                "req",
-                "-x509",
-                "-newkey",
-                "rsa:2048",
-                "-nodes",
-                "-days",
-                "2",
-                "-subj",
-                "/CN=loglake",
-                "-addext",
-                "subjectAltName=IP:127.0.0.1",
-                "-keyout",
-                key,
-                "-out",
-                certificate),
-            "")
-        .requireSuccess();
-  }
 }

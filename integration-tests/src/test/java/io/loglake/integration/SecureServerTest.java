@@ -10,6 +10,7 @@ import io.loglake.rpc.Tls;
 import io.loglake.server.config.Configuration;
 import io.loglake.server.config.ServerSettings;
 import io.loglake.server.local.PortRange;
+import io.loglake.testing.TestCertificates;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -46,7 +47,7 @@ class SecureServerTest {
     certificate = directory.resolve("node.pem").toString();
     configurationFile = directory.resolve("loglake.properties").toString();
     String key = directory.resolve("node.key").toString();
-    Programs.createCertificate(certificate, key);
+    TestCertificates.createCertificate("loglake", certificate, key);
     List<String> arguments =
         new ArrayList<>(
             List.of(

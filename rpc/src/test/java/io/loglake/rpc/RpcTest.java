@@ -7,6 +7,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
+import io.loglake.testing.TestCertificates;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -227,29 +228,10 @@ class RpcTest {
     }
   }
 
-  private static Map<String, String> createCertificate(Path directory, String name)
-      throws Exception {
+  private static Map<String, String> createCertificate(Path directory, String name) {
     String certificateFile = directory.resolve(name + ".crt").toString();
     String keyFile = directory.resolve(name + ".key").toString();
-    Process process =
-        new ProcessBuilder(
-                "openssl",
-                "req",
-                "-x509",
-                "-newkey",
-                "rsa:2048",
-                "-nodes",
-                "-subj",
-                "/CN=" + name,
-                "-addext",
-                "subjectAltName=IP:127.0.0.1",
-                "-keyout",
-                keyFile,
-                "-out",
-                certificateFile)
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    assertThat(process.waitFor()).isZero();
+    TestCertificates.createCertificate(name, certificateFile, keyFile);
     return Map.of("tls.certificate_file", certificateFile, "tls.key_file", keyFile);
   }
 

@@ -3,6 +3,7 @@ package io.loglake.writer;
 import com.google.common.primitives.Doubles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;
+import io.loglake.catalog.CompactionBacklog;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
@@ -172,10 +173,10 @@ final class TableWriter implements AutoCloseable {
 
   /** Compaction publishes its backlog as a multiple of what it tolerates. */
   private double getSlowdownFactor() {
-    String key = "compaction/debt/" + table.tableId();
+    String key = CompactionBacklog.getKey(table.tableId());
     Catalog.Property property = context.catalog().getProperties(key).get(key);
-    Double debt = property == null ? null : Doubles.tryParse(property.value());
-    return debt == null ? 1 : Math.clamp(Math.pow(debt, 4), 1, MAX_SLOWDOWN_FACTOR);
+    Double backlog = property == null ? null : Doubles.tryParse(property.value());
+    return backlog == null ? 1 : Math.clamp(Math.pow(backlog, 4), 1, MAX_SLOWDOWN_FACTOR);
   }
 
   private static boolean allowsCompactedTopic(TableDefinition definition) {

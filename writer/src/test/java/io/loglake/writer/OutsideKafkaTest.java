@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.core.Futures;
 import io.loglake.ingest.SourceTopics;
-import java.io.IOException;
+import io.loglake.testing.TestCertificates;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -28,28 +28,10 @@ class OutsideKafkaTest {
   private static String certificateFile;
 
   @BeforeAll
-  static void startKafka(@TempDir Path directory) throws IOException, InterruptedException {
+  static void startKafka(@TempDir Path directory) {
     certificateFile = directory.resolve("kafka.crt").toString();
     String keyFile = directory.resolve("kafka.key").toString();
-    Process openssl =
-        new ProcessBuilder(
-                "openssl",
-                "req",
-                "-x509",
-                "-newkey",
-                "rsa:2048",
-                "-nodes",
-                "-subj",
-                "/CN=kafka",
-                "-addext",
-                "subjectAltName=IP:127.0.0.1",
-                "-keyout",
-                keyFile,
-                "-out",
-                certificateFile)
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    assertThat(openssl.waitFor()).isZero();
+    TestCertificates.createCertificate("kafka", certificateFile, keyFile);
     outside =
         new TestCluster(
             directory,

@@ -16,7 +16,7 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.server.ClusterConnection;
-import io.loglake.server.ClusterLocation;
+import io.loglake.server.local.ClusterLocation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

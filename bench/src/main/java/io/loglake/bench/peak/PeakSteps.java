@@ -15,7 +15,7 @@ import io.loglake.bench.table.BenchmarkTable;
 import io.loglake.bench.table.DatasetOptions;
 import io.loglake.bench.table.TableOption;
 import io.loglake.server.ClusterConnection;
-import io.loglake.server.ClusterLocation;
+import io.loglake.server.local.ClusterLocation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

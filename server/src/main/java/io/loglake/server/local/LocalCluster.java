@@ -19,6 +19,7 @@ import io.loglake.rpc.TlsChecks;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.config.Configuration;
+import io.loglake.server.config.PrivateFiles;
 import io.loglake.server.config.ServerSettings;
 import io.loglake.server.http.MonitoringEndpoints;
 import io.loglake.server.local.ClusterLayout.Listener;

@@ -8,6 +8,7 @@ import io.loglake.core.config.Settings;
 import io.loglake.rpc.Tls;
 import io.loglake.server.NodeProcess;
 import io.loglake.server.config.Configuration;
+import io.loglake.server.config.PrivateFiles;
 import io.loglake.server.config.ResourcePlan;
 import java.io.File;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.loglake.server.local;
+package io.loglake.server.config;
 
 import java.io.IOException;
 import java.nio.file.Files;

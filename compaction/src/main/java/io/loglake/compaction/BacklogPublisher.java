@@ -1,6 +1,7 @@
 package io.loglake.compaction;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CompactionBacklog;
 import io.loglake.core.table.DataFile;
 import java.util.HashMap;
 import java.util.List;
@@ -10,16 +11,15 @@ import java.util.Map;
  * Publishes each table's level-0 backlog as a multiple of the tolerated one. Writers slow down
  * above 1.
  */
-final class DebtPublisher {
-  static final String KEY_PREFIX = "compaction/debt/";
+final class BacklogPublisher {
   private static final int TOLERATED_FILE_COUNT = 1000;
   private static final int TOLERATED_JOB_COUNT = 4;
   private static final int TOLERATED_TASKS_PER_SLOT = 4;
   private static final double MIN_CHANGE = 0.1;
 
-  private DebtPublisher() {}
+  private BacklogPublisher() {}
 
-  static double computeDebt(
+  static double computeBacklog(
       CompactionSettings settings, List<DataFile> level0Files, int slotCount) {
     double toleratedBytes =
         (double)
@@ -31,19 +31,20 @@ final class DebtPublisher {
         level0Files.stream().mapToLong(DataFile::sizeBytes).sum() / toleratedBytes);
   }
 
-  /** Only a table whose debt is above 1 has a property. */
-  static void publishDebts(Catalog catalog, Map<Long, Double> debtsByTableId) {
-    Map<String, Catalog.Property> stale = new HashMap<>(catalog.getProperties(KEY_PREFIX));
-    debtsByTableId.forEach(
-        (tableId, debt) -> {
-          if (debt > 1) {
-            Catalog.Property published = stale.remove(KEY_PREFIX + tableId);
+  /** Only a table whose backlog is above 1 has a property. */
+  static void publishBacklogs(Catalog catalog, Map<Long, Double> backlogsByTableId) {
+    Map<String, Catalog.Property> stale =
+        new HashMap<>(catalog.getProperties(CompactionBacklog.KEY_PREFIX));
+    backlogsByTableId.forEach(
+        (tableId, backlog) -> {
+          if (backlog > 1) {
+            Catalog.Property published = stale.remove(CompactionBacklog.getKey(tableId));
             if (published == null
-                || Math.abs(Double.parseDouble(published.value()) - debt) >= MIN_CHANGE) {
+                || Math.abs(Double.parseDouble(published.value()) - backlog) >= MIN_CHANGE) {
               catalog.compareAndSetProperty(
-                  KEY_PREFIX + tableId,
+                  CompactionBacklog.getKey(tableId),
                   published == null ? 0 : published.version(),
-                  Double.toString(debt));
+                  Double.toString(backlog));
             }
           }
         });

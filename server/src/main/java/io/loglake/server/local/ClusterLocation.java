@@ -1,10 +1,10 @@
-package io.loglake.server;
+package io.loglake.server.local;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
+import io.loglake.server.ClusterConnection;
 import io.loglake.server.config.Configuration;
-import io.loglake.server.local.LocalCluster;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
