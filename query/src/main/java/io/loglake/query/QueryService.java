@@ -3,6 +3,7 @@ package io.loglake.query;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.BackgroundThreads;
+import io.loglake.core.cluster.BackgroundSlowdown;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
@@ -12,22 +13,23 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.engine.PlanExecutor;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.query.coordinator.Combiner;
-import io.loglake.query.coordinator.CombinerRouter;
 import io.loglake.query.coordinator.Coordinator;
-import io.loglake.query.coordinator.WorkerRouter;
-import io.loglake.query.layout.LayoutService;
+import io.loglake.query.layout.LayoutMaintainer;
+import io.loglake.query.layout.LayoutReader;
 import io.loglake.query.layout.ShardLayout;
+import io.loglake.query.routing.CombinerRouter;
+import io.loglake.query.routing.WorkerMonitor;
+import io.loglake.query.routing.WorkerRouter;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.ShardOwnership;
+import io.loglake.query.worker.WarmStandbys;
 import io.loglake.query.worker.Worker;
-import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RelayingRpcClient;
 import io.loglake.rpc.RpcServer;
 import io.loglake.scan.ScanService;
 import io.loglake.slices.SliceSubscriber;
 import io.loglake.slices.Subscription;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,12 +53,23 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
       Setting.ofBytes(
           "query.max_memory",
           "0",
-          "Heap memory that all tasks of a query may use on one node. 0: three quarters of the node's query memory.");
+"Heap memory that all tasks of a query may use on one node; larger intermediate results go to disk. 0: three quarters of the node's query memory.");
   static final Setting<Integer> MAX_FAN_OUT =
       Setting.ofInteger(
           "query.max_fan_out",
           "96",
           "With more query nodes than this, a coordinator reaches workers through one combiner in each group of at most about half as many nodes.");
+
+  /**
+   * Off by default: it lowers p50 by up to a tenth and raises p99 by 15 to 38%. Set it if the
+   * median matters more; see journal/scheduling.md.
+   */
+  static final Setting<Duration> TARGET_MEDIAN_LATENCY =
+      Setting.ofDuration(
+          "query.target_median_latency",
+          "0s",
+          "Under load, scans of short time ranges overtake the others as far as needed for this median, unless the mean latency exceeds it by a quarter. 0s: arrival order.");
+
   static final Setting<Boolean> WARM_STANDBYS =
       Setting.ofBoolean(
           "query.warm_standbys",
@@ -68,24 +81,33 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
                   MAX_CONCURRENCY,
                   MAX_MEMORY,
                   MAX_FAN_OUT,
+                  TARGET_MEDIAN_LATENCY,
                   WARM_STANDBYS,
-                  LayoutService.MIN_SHARD_ROWS),
+                  LayoutMaintainer.MIN_SHARD_ROWS,
+                  LayoutMaintainer.TARGET_LATENCY),
               ScanService.SETTINGS.stream())
           .toList();
 
   private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
   private static final double QUERY_HEAP_SHARE = 0.5;
+
+  /** Queries and the cache together. The rest is for metadata, messages and garbage. */
+  private static final double RESERVABLE_HEAP_SHARE = 0.8;
+
+  private static final Duration POOL_RESIZE_INTERVAL = Duration.ofMillis(200);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
   private final String nodeId;
   private final Catalog catalog;
+  private final long heapBytes;
+  private final MemoryPool memory;
   private final ScanService scans;
   private final ShardOwnership ownership;
-  private final MemoryPool memory;
   private final Worker worker;
-  private final LayoutService layouts;
+  private final LayoutReader layouts;
   private final Coordinator coordinator;
+  private final WorkerRouter router;
   private final CombinerRouter combiners;
   private final Combiner combiner;
   private final ScheduledExecutorService timers =
@@ -93,11 +115,16 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
           2, Thread.ofPlatform().name("query-timer-", 0).daemon().factory());
 
   private QueryService(
-      NodeContext node, Catalog catalog, ScanService scans, RpcServer server, RpcClient rpc) {
+      NodeContext node,
+      Catalog catalog,
+      ScanService scans,
+      RpcServer server,
+      RelayingRpcClient rpc) {
     nodeId = node.nodeId();
     this.catalog = catalog;
     long poolBytes = (long) (node.heapBytes() * QUERY_HEAP_SHARE);
     long maxMemoryBytes = node.settings().get(MAX_MEMORY);
+    heapBytes = node.heapBytes();
     memory =
         new MemoryPool(
             poolBytes,
@@ -106,7 +133,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
     this.scans = scans;
     ownership = new ShardOwnership(scans, node.settings().get(WARM_STANDBYS));
     worker = new Worker(node, catalog, scans, ownership, memory, server, rpc);
-    layouts = new LayoutService(node, catalog, rpc);
+    layouts = new LayoutReader(catalog);
     NodeInfo self =
         new NodeInfo(
             nodeId,
@@ -116,17 +143,28 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
             node.coreCount(),
             NodeInfo.State.UP,
             Map.of());
-    WorkerRouter router = new WorkerRouter(self, catalog, worker, rpc);
-    combiners = new CombinerRouter(router, rpc, node.settings().get(MAX_FAN_OUT));
+    router = new WorkerRouter(self, catalog, new WorkerMonitor(rpc, System::nanoTime));
+    combiners = new CombinerRouter(router, node.settings().get(MAX_FAN_OUT));
+    rpc.startRelaying(server, combiners::selectRelay);
     coordinator =
         new Coordinator(
-            catalog, layouts, router, combiners, rpc, memory, node.settings().get(MAX_CONCURRENCY));
-    combiner = coordinator.createCombiner(worker);
+            catalog,
+            layouts,
+            router,
+            combiners,
+            rpc,
+            memory,
+            worker,
+            node.settings().get(TARGET_MEDIAN_LATENCY),
+            node.settings().get(MAX_CONCURRENCY));
+    combiner = coordinator.createCombiner();
     server.registerHandler(Protocol.RUN_GROUP_TASK, combiner::runGroupTask);
     server.registerHandler(Protocol.FIND_RUNNING_QUERIES, coordinator::findRunningQueries);
     node.meterRegistry()
         .gauge("loglake.query.running", coordinator, Coordinator::getRunningQueryCount);
     node.meterRegistry().gauge("loglake.query.memory.bytes", memory, MemoryPool::getReservedBytes);
+    node.meterRegistry()
+        .gauge("loglake.query.memory.capacity.bytes", memory, MemoryPool::getCapacityBytes);
     node.meterRegistry().gauge("loglake.query.spilled.bytes", memory, MemoryPool::getSpilledBytes);
   }
 
@@ -135,10 +173,28 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
     return memory;
   }
 
+  /** Runs {@code warmUp}. No shard moves to this node in the meantime. */
+  public void runWarmUp(Runnable warmUp) {
+    scans.runWarmUp(warmUp);
+  }
+
+  private void resizeMemoryPool() {
+    memory.setCapacityBytes(
+        (long)
+            Math.min(
+                QUERY_HEAP_SHARE * heapBytes,
+                RESERVABLE_HEAP_SHARE * heapBytes - scans.getCacheHeapBytes()));
+  }
+
   public static QueryService start(
-      NodeContext node, Catalog catalog, ObjectStore store, RpcServer server, RpcClient rpc) {
+      NodeContext node,
+      Catalog catalog,
+      ObjectStore store,
+      RpcServer server,
+      RelayingRpcClient rpc) {
     SliceSubscriber slices = new SliceSubscriber(node, store, catalog, server, rpc);
     QueryService service = start(node, catalog, new ScanService(node, slices), server, rpc);
+    service.scans.scheduleMaintenance();
     service.schedule(
         () -> slices.renewSubscriptions(service.listSubscriptions()), MAINTENANCE_INTERVAL);
     return service;
@@ -146,11 +202,21 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
 
   /** Starts a service that reads its rows from {@code scans}, and closes it when it stops. */
   public static QueryService start(
-      NodeContext node, Catalog catalog, ScanService scans, RpcServer server, RpcClient rpc) {
+      NodeContext node,
+      Catalog catalog,
+      ScanService scans,
+      RpcServer server,
+      RelayingRpcClient rpc) {
     QueryService service = new QueryService(node, catalog, scans, server, rpc);
     catalog.addChangeListener(service.scans::applyChange);
-    service.schedule(service.layouts::runRound, LayoutService.ROUND_INTERVAL);
-    service.schedule(service.combiners::pingPeers, MAINTENANCE_INTERVAL);
+    service.schedule(
+        new LayoutMaintainer(node, catalog, service.layouts, rpc, System::nanoTime)::runRound,
+        LayoutMaintainer.ROUND_INTERVAL);
+    service.schedule(
+        () -> service.router.getMonitor().runRound(service.router.getWorkers()),
+        WorkerMonitor.ROUND_INTERVAL);
+    service.schedule(service::pingPeers, MAINTENANCE_INTERVAL);
+    service.schedule(service::resizeMemoryPool, POOL_RESIZE_INTERVAL);
     service.schedule(service::publishOwnership, MAINTENANCE_INTERVAL);
     service.schedule(service.worker.getOutputs()::releaseAbandoned, MAINTENANCE_INTERVAL);
     return service;
@@ -166,10 +232,22 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
     return coordinator.explainQuery(request);
   }
 
+  private void pingPeers() {
+    try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
+      combiners.pingPeers(
+          snapshot.getTables().stream()
+              .map(table -> layouts.getLayout(table.getDefinition().tableId()))
+              .toList());
+    }
+  }
+
   /** Tells the cache which shards to keep warm. */
   private void publishOwnership() {
+    scans.setFirstRetainedSnapshotId(catalog.getFirstRetainedSnapshotId());
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
-      ownership.publishShards(snapshot.getTables().stream().map(this::findAssignment).toList());
+      ownership.publishShards(
+          snapshot.getTables().stream().map(this::findAssignment).toList(),
+          BackgroundSlowdown.readFactor(catalog));
     }
   }
 
@@ -181,12 +259,9 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
             .filter(entry -> entry.owner().equals(nodeId) || entry.nextOwner().equals(nodeId))
             .map(ShardLayout.Entry::shard)
             .toList(),
+        WarmStandbys.listCandidates(entries, nodeId),
         entries.stream()
-            .filter(entry -> entry.standby().equals(nodeId))
-            // Hash order gives all owners the same chance of a warm standby.
-            .sorted(
-                Comparator.comparingInt(
-                    entry -> HashCommon.murmurHash3(entry.owner().hashCode() ^ nodeId.hashCode())))
+            .filter(entry -> entry.candidates().contains(nodeId))
             .map(ShardLayout.Entry::shard)
             .toList());
   }

@@ -11,7 +11,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.BatchStream;
-import io.loglake.query.layout.LayoutService;
+import io.loglake.query.layout.LayoutReader;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.plan.Placement;
 import io.loglake.query.worker.Protocol;
@@ -53,6 +53,9 @@ class DistributedQueryTest {
   private static final int TREE_NODE_COUNT = 7;
   private static final Map<String, String> TREE_SETTINGS = Map.of("query.max_fan_out", "6");
 
+  /** Has no nodes. Every other cluster starts with its files. */
+  private static TestCluster template;
+
   private static TestCluster cluster;
 
   /** Has more nodes than its {@code query.max_fan_out}. */
@@ -60,6 +63,8 @@ class DistributedQueryTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws InterruptedException {
+    template = createEmptyCluster();
+    appendEvents(template);
     cluster = createCluster(directory.resolve("direct"), 3, Map.of());
     treeCluster = createCluster(directory.resolve("tree"), TREE_NODE_COUNT, TREE_SETTINGS);
   }
@@ -68,15 +73,19 @@ class DistributedQueryTest {
   static void stopCluster() {
     cluster.close();
     treeCluster.close();
+    template.close();
   }
 
-  static TestCluster createCluster(Path directory, int nodeCount, Map<String, String> settings)
-      throws InterruptedException {
+  private static TestCluster createEmptyCluster() {
     TestCluster result = new TestCluster();
-    EventGenerator generator = new EventGenerator(3, 1000, 5000, true, 0);
     for (String table : List.of("events", "recent", "empty")) {
       TestCluster.runStatement(result.openSession(), EventSchema.getCreateTableSql(table, 1));
     }
+    return result;
+  }
+
+  private static void appendEvents(TestCluster target) {
+    EventGenerator generator = new EventGenerator(3, 1000, 5000, true, 0);
     for (int fileIndex = 0; fileIndex < 4; fileIndex++) {
       // Repeating the bots' events makes their buckets large enough to be striped.
       EventBatchBuilder builder = new EventBatchBuilder(800_000);
@@ -89,7 +98,7 @@ class DistributedQueryTest {
               builder.appendEvent(event, 0, builder.getRowCount());
             }
           });
-      result.appendFile("events", builder.build());
+      target.appendFile("events", builder.build());
     }
     EventBatchBuilder builder = new EventBatchBuilder(10_000);
     generator.generateEvents(
@@ -97,9 +106,15 @@ class DistributedQueryTest {
         START_MILLIS + 602_000,
         _ -> true,
         event -> builder.appendEvent(event, 0, builder.getRowCount()));
-    result.appendFile("recent", builder.build());
+    target.appendFile("recent", builder.build());
+  }
+
+  static TestCluster createCluster(
+      Path directory, int nodeCount, Map<String, String> settings) throws InterruptedException {
+    TestCluster result = createEmptyCluster();
+    result.appendFilesOf(template);
     result.startNodes(directory, nodeCount, settings);
-    LayoutService layouts = new LayoutService(null, result.catalog, null);
+    LayoutReader layouts = new LayoutReader(result.catalog);
     long tableId =
         result
             .catalog
@@ -125,6 +140,12 @@ class DistributedQueryTest {
         "SELECT campaign_id, count(DISTINCT user_id) AS n FROM events GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20",
         "SELECT region, count(DISTINCT session_id), count(DISTINCT user_id), count(DISTINCT item_id) FROM events GROUP BY region",
         "SELECT count(DISTINCT url) FROM events",
+        "SELECT region, count(*) FILTER (WHERE level >= 1) AS n FROM (SELECT region, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'checkout' AND duration_ms < 200, event_type = 'purchase') AS level FROM events GROUP BY region, page, user_id) AS u GROUP BY 1 ORDER BY n DESC, 1 LIMIT 3",
+        "SELECT region, count(*) FILTER (WHERE level >= 2) AS n FROM (SELECT region, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'checkout' AND duration_ms < 200, event_type = 'purchase') AS level FROM events GROUP BY region, page, user_id) AS u GROUP BY 1 ORDER BY n DESC, 1 LIMIT 290",
+        "SELECT region, count(*) FILTER (WHERE level >= 1) AS n FROM (SELECT region, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'checkout' AND duration_ms < 200, event_type = 'purchase') AS level FROM events GROUP BY region, page, user_id) AS u GROUP BY 1 HAVING count(*) FILTER (WHERE level >= 1) = 0 ORDER BY n DESC, 1 LIMIT 3",
+        "SELECT page, count(DISTINCT session_id) FILTER (WHERE level = 2), count(DISTINCT level) FROM (SELECT page, session_id, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'search', event_type = 'click') AS level FROM events GROUP BY 1, 2) AS u GROUP BY 1",
+        "SELECT level, count(DISTINCT session_id) FROM (SELECT session_id, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'search', event_type = 'click') AS level FROM events GROUP BY page, session_id) AS u GROUP BY 1",
+        "SELECT region, count(*) FILTER (WHERE level = 2) AS n FROM (SELECT region, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'impression', event_type = 'click') AS level FROM events GROUP BY region, user_id, item_id) AS u GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20",
         "SELECT item_id, sum(level) AS n FROM (SELECT item_id, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'impression', event_type = 'click') AS level FROM events GROUP BY user_id, item_id) AS u GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20",
         "SELECT count(*), count(DISTINCT user_id) FROM events WHERE event_time >= TIMESTAMP '2023-11-14 22:22:59.999'",
         "SELECT count(*), count(DISTINCT user_id) FROM events WHERE event_time >= TIMESTAMP '2023-11-15 00:00:00'",
@@ -146,6 +167,10 @@ class DistributedQueryTest {
         "SELECT level, count(*) FROM (SELECT window_funnel(INTERVAL '1' MINUTE, 'strict_once', event_time, event_type = 'search', event_type = 'click', event_type = 'click') AS level FROM events GROUP BY user_id, region) AS u GROUP BY level",
         "SELECT level, count(*) FROM (SELECT window_funnel(INTERVAL '1' MINUTE, 'strict_increase', event_time, event_type = 'search', event_type = 'click', event_type = 'click') AS level FROM events GROUP BY user_id, region) AS u GROUP BY level",
         "SELECT level, count(*) FROM (SELECT window_funnel(INTERVAL '1' MINUTE, 'strict_order', event_time, event_type = 'search', event_type = 'click', event_type = 'click') AS level FROM events GROUP BY user_id, region) AS u GROUP BY level",
+        "SELECT level, count(*), sum(revenue), sum(pages) FROM (SELECT sum(amount) FILTER (WHERE event_type = 'checkout') AS revenue, window_funnel(INTERVAL '20' SECOND, event_time, event_type = 'search', event_type = 'click', event_type = 'click', event_type = 'checkout') FILTER (WHERE duration_ms > 300) AS level, count(DISTINCT page) AS pages FROM events GROUP BY user_id, platform) AS u GROUP BY 1",
+        "SELECT platform, level, count(*) FROM (SELECT platform, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'search', event_type = 'click', event_type = 'click', event_type = 'checkout') AS level FROM events GROUP BY platform, session_id) AS u GROUP BY 1, 2",
+        "SELECT window_funnel(INTERVAL '1' SECOND, event_time, event_type = 'search', event_type = 'click', event_type = 'click', event_type = 'checkout'), count(*) FROM events",
+        "SELECT level, count(*), sum(pages) FROM (SELECT count(DISTINCT page) AS pages, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'impression', event_type = 'click') AS level FROM events GROUP BY item_id, user_id) AS u GROUP BY 1",
         "SELECT platform, window_funnel(INTERVAL '1' SECOND, event_time, event_type = 'purchase', event_type = 'checkout', event_type = 'purchase') FROM events GROUP BY platform",
         "SELECT user_id, count(*) AS n FROM events GROUP BY user_id ORDER BY n DESC, user_id LIMIT 10 OFFSET 1",
         "SELECT event_id, url FROM events WHERE user_id IS NULL ORDER BY event_time DESC, event_id LIMIT 100",
@@ -174,7 +199,7 @@ class DistributedQueryTest {
         TOP_ITEMS_QUERY,
         "SELECT item_id, count(DISTINCT user_id) AS n, avg(duration_ms) FROM events GROUP BY 1 ORDER BY n DESC, 1 LIMIT 5 OFFSET 3",
         "SELECT item_id, sum(amount) AS n, count(DISTINCT user_id) FROM events GROUP BY 1 ORDER BY n DESC NULLS LAST, 1 LIMIT 5",
-        "SELECT page, category_id, sum(CAST(duration_ms AS DOUBLE PRECISION)) AS n FROM events GROUP BY 1, 2 ORDER BY n DESC, 1, 2 LIMIT 10"
+        "SELECT page, CAST(category_id AS DOUBLE PRECISION), sum(CAST(duration_ms AS DOUBLE PRECISION)) AS n FROM events GROUP BY 1, 2 ORDER BY n DESC, 1, 2 LIMIT 10"
       })
   void readsOnlyTheCandidatesOfASkewedTopList(String sql) throws InterruptedException {
     for (TestCluster target : List.of(cluster, treeCluster)) {
@@ -186,6 +211,135 @@ class DistributedQueryTest {
       assertThat(methods).contains(Protocol.SELECT_GROUPS).doesNotContain(Protocol.FETCH_OUTPUT);
       target.waitUntilMemoryIsFree();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT page, count(DISTINCT user_id) AS n FROM events WHERE user_id IN (SELECT user_id FROM events WHERE event_type = 'search') GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20",
+        "SELECT count(*), count(DISTINCT user_id) FROM events e WHERE NOT EXISTS (SELECT 1 FROM events b WHERE b.user_id = e.user_id AND b.event_type = 'purchase')",
+        "SELECT event_id FROM events WHERE event_type = 'checkout' AND user_id IN (SELECT user_id FROM events GROUP BY 1 HAVING count(*) > 200)",
+        "SELECT level, count(*) FROM (SELECT window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'search', event_type = 'click') AS level FROM events JOIN (SELECT DISTINCT user_id FROM events WHERE platform = 'web') AS c USING (user_id) GROUP BY user_id) AS u GROUP BY 1",
+        "SELECT f.n / 100, count(*), count(DISTINCT e.user_id) FROM events e LEFT JOIN (SELECT user_id, count(*) AS n FROM events WHERE event_type = 'click' GROUP BY 1) AS f ON f.user_id = e.user_id GROUP BY 1",
+        "SELECT device, level, count(*) FROM (SELECT device, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'search', event_type = 'click') AS level FROM events JOIN (VALUES ('ios', 'phone'), ('web', 'desktop'), (NULL, 'none')) AS d(platform, device) USING (platform) GROUP BY user_id, device) AS u GROUP BY 1, 2",
+        "SELECT device, region, count(DISTINCT user_id) AS n, count(DISTINCT item_id) FROM events JOIN (VALUES ('ios', 'phone'), ('web', 'desktop')) AS d(platform, device) USING (platform) WHERE user_id IN (SELECT user_id FROM events WHERE event_type = 'search') GROUP BY 1, 2 ORDER BY n DESC, 1, 2 LIMIT 9",
+        "SELECT d.platform, weight, count(DISTINCT user_id) FROM events e LEFT JOIN (VALUES ('ios', 1), ('web', NULL)) AS d(platform, weight) ON e.platform = d.platform GROUP BY 1, 2",
+        "SELECT label, count(DISTINCT user_id), count(*) FROM events JOIN (VALUES ('web', 'a'), ('web', 'b')) AS d(platform, label) USING (platform) GROUP BY 1",
+        "SELECT count(DISTINCT user_id), count(*) FROM events e JOIN (VALUES ('ios', 100), ('web', 900)) AS d(platform, minimum) ON e.platform = d.platform AND duration_ms > minimum",
+        "SELECT count(DISTINCT user_id) FROM events WHERE user_id NOT IN (SELECT user_id FROM events WHERE event_type = 'purchase' AND user_id IS NOT NULL)",
+        "SELECT channel, count(DISTINCT b.user_id) FROM events e JOIN (SELECT DISTINCT user_id FROM events WHERE event_type = 'search') AS b ON e.user_id = b.user_id GROUP BY 1",
+        "SELECT label, count(DISTINCT user_id) FROM events JOIN (VALUES ('ios', 'email', 'a'), ('web', 'email', 'b'), ('web', NULL, 'c')) AS d(platform, channel, label) USING (platform, channel) GROUP BY 1",
+        "SELECT count(*) FROM events e WHERE EXISTS (SELECT 1 FROM events p WHERE p.session_id = e.session_id AND p.user_id = e.user_id AND p.event_type = 'checkout')",
+        "SELECT count(*), count(DISTINCT user_id) FILTER (WHERE user_id IN (SELECT user_id FROM events WHERE event_type = 'checkout')) FROM events WHERE (SELECT max(event_time) FROM events) - INTERVAL '1 minute' < event_time",
+        "SELECT count(DISTINCT user_id) FROM events WHERE page IN (SELECT page FROM empty)"
+      })
+  void joinsCohortsAndSmallTables(String sql) {
+    returnsTheSingleNodeResult(sql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT item_id, page, level, count(*) AS n, sum(total) FROM (SELECT item_id, page, sum(duration_ms) AS total, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'impression', event_type = 'page_view', event_type = 'click') AS level FROM events GROUP BY item_id, page, user_id) AS u GROUP BY 1, 2, 3 ORDER BY n DESC, 1, 2, 3 LIMIT 20",
+        "SELECT item_id, page, count(*) FILTER (WHERE level >= 1) AS n, count(*) FILTER (WHERE level >= 2) FROM (SELECT item_id, page, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'impression', event_type = 'page_view', event_type = 'click') AS level FROM events GROUP BY item_id, page, session_id) AS u GROUP BY 1, 2 ORDER BY n DESC, 1, 2 LIMIT 20",
+        "SELECT item_id, page, count(DISTINCT user_id) FILTER (WHERE level >= 2) AS n FROM (SELECT item_id, page, user_id, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'impression', event_type = 'page_view', event_type = 'click') AS level FROM events GROUP BY 1, 2, 3) AS u GROUP BY 1, 2 ORDER BY n DESC, 1, 2 LIMIT 5",
+        "SELECT item_id, page, count(*) AS n, sum(amount), max(event_time) FROM events GROUP BY 1, 2 ORDER BY n DESC, 1, 2 LIMIT 20",
+        "SELECT item_id, upper(event_type), campaign_id, count(DISTINCT user_id) AS n, count(DISTINCT user_id) FILTER (WHERE duration_ms > 500), count(DISTINCT page) FROM events GROUP BY 1, 2, 3 ORDER BY n DESC, 1, 2, 3 LIMIT 10 OFFSET 2",
+        "SELECT date_trunc('second', event_time), page, count(*) AS n FROM events WHERE user_id IN (SELECT user_id FROM events WHERE event_type = 'search') GROUP BY 1, 2 ORDER BY n DESC, 1, 2 LIMIT 20",
+        "SELECT item_id, page, sum(duration_ms - 200) AS n, count(*) FROM events GROUP BY 1, 2 ORDER BY n DESC NULLS LAST, 1, 2 LIMIT 20",
+        "SELECT item_id, page, sum(nullif(event_id % 40009, 7)) AS n FROM events GROUP BY 1, 2 ORDER BY n DESC, 1, 2 LIMIT 30",
+        "SELECT item_id, page, sum(CASE WHEN event_type = 'click' THEN CAST(nullif(event_id % 4001, 7) AS DECIMAL(8, 2)) ELSE 0 END) AS n FROM events GROUP BY 1, 2 ORDER BY n DESC, 1, 2 LIMIT 30",
+        "SELECT item_id, page, sum(CASE WHEN event_type = 'click' THEN 1 ELSE 0 END) AS n, count(DISTINCT user_id) FROM events GROUP BY 1, 2 ORDER BY n DESC, 1, 2 LIMIT 10",
+        "SELECT item_id, page, count(*) AS n FROM events GROUP BY 1, 2 HAVING count(*) < 5 ORDER BY n DESC, 1, 2 LIMIT 20"
+      })
+  void findsTheTopOfManyGroupsFromTheirBounds(String sql) throws InterruptedException {
+    returnsTheSingleNodeResult(sql);
+    assertThat(TestCluster.runStatement(cluster.openSession(), "EXPLAIN ANALYZE " + sql))
+        .anyMatch(line -> line.contains("bounds of the largest groups"));
+    cluster.waitUntilMemoryIsFree();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT campaign_id, count(*) AS n, count(DISTINCT item_id), count(DISTINCT url) FILTER (WHERE event_type = 'purchase'), median(duration_ms) FROM events GROUP BY 1 ORDER BY n DESC, 1 LIMIT 5",
+        "SELECT date_trunc('minute', event_time), region, count(DISTINCT session_id) + 1, avg(amount) FROM events GROUP BY 1, 2 HAVING count(*) > 20 ORDER BY sum(duration_ms) / count(*), 1, 2 LIMIT 7 OFFSET 3",
+        "SELECT region, count(*) AS n, count(DISTINCT item_id) FILTER (WHERE event_type = 'purchase') FROM events GROUP BY 1 ORDER BY n, 1 LIMIT 50",
+        "SELECT platform, count(DISTINCT page) FROM events GROUP BY 1 ORDER BY 1 LIMIT 100",
+        "SELECT channel, count(DISTINCT session_id) AS n, count(DISTINCT user_id), count(DISTINCT page) FROM events GROUP BY 1 ORDER BY n DESC, 1 LIMIT 3",
+        "(SELECT channel, count(DISTINCT page) FROM events GROUP BY 1 HAVING count(*) < 0 ORDER BY 1 LIMIT 3) UNION ALL SELECT 'none', 0"
+      })
+  void defersLargeCallsUntilTheTopGroupsAreKnown(String sql) {
+    returnsTheSingleNodeResult(sql);
+    assertThat(TestCluster.runStatement(cluster.openSession(), "EXPLAIN " + sql))
+        .anyMatch(line -> line.contains("any_value"));
+  }
+
+  @Test
+  void readsHotBucketsInStripesForSeveralDistinctCalls() {
+    assertThat(
+            TestCluster.runStatement(
+                cluster.openSession(),
+                "EXPLAIN SELECT region, count(DISTINCT user_id), count(DISTINCT item_id) FROM events GROUP BY 1"))
+        .anyMatch(line -> line.contains("per hot bucket stripe"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT page, count(DISTINCT user_id) AS n FROM events WHERE user_id IN (SELECT user_id FROM events WHERE event_type = 'search') GROUP BY 1 ORDER BY n DESC, 1 LIMIT 20",
+        "SELECT count(*), count(DISTINCT user_id) FROM events e WHERE NOT EXISTS (SELECT 1 FROM events b WHERE b.user_id = e.user_id AND b.event_type = 'purchase')",
+        "SELECT level, count(*) FROM (SELECT window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'search', event_type = 'click') AS level FROM events JOIN (SELECT DISTINCT user_id FROM events WHERE platform = 'web') AS c USING (user_id) GROUP BY user_id) AS u GROUP BY 1"
+      })
+  void runsCohortsInTheKernels(String sql) {
+    assertThat(
+            String.join(
+                "\n", TestCluster.runStatement(cluster.openSession(), "EXPLAIN ANALYZE " + sql)))
+        .contains("subquery as a filter on the bucket key", "kernel");
+  }
+
+  @Test
+  void boundsFunnelsOfHotKeysBesideOtherAggregates() {
+    String sql =
+        "SELECT window_funnel(INTERVAL '1' MINUTE, 'strict_once', event_time, event_type = 'click', event_type = 'click') FILTER (WHERE duration_ms > 300), sum(amount) FROM events GROUP BY user_id";
+    assertThat(String.join("\n", TestCluster.runStatement(cluster.openSession(), "EXPLAIN " + sql)))
+        .contains("window_funnel_steps")
+        .doesNotContain("window_funnel:partial");
+  }
+
+  @Test
+  void runsFunnelsBySessionInTheKernel() {
+    String sql =
+        "SELECT max(level) FROM (SELECT window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'search', event_type = 'click') AS level FROM events GROUP BY session_id) AS u";
+    assertThat(
+            String.join(
+                "\n", TestCluster.runStatement(cluster.openSession(), "EXPLAIN ANALYZE " + sql)))
+        .contains("funnel kernel")
+        .doesNotContain("rows for the generic engine", "window_funnel:partial");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "events GROUP BY platform, CASE WHEN session_id % 50 = 0 THEN session_id % 7 WHEN session_id % 50 <> 1 THEN session_id END",
+        "events GROUP BY platform, page, campaign_id",
+        "events WHERE user_id IN (SELECT user_id FROM events WHERE event_type = 'checkout') GROUP BY platform, session_id % 20000",
+        "events JOIN (VALUES ('email'), ('push')) AS c(channel) USING (channel) GROUP BY platform, item_id",
+        // More identifiers have several keys than a predicate can list.
+        "events GROUP BY platform, abs(event_id) % 100003"
+      })
+  void mergesTheEventsOfFunnelUnitsWithSeveralKeys(String source) {
+    String sql =
+        "SELECT platform, level, count(*) AS n, sum(clicks), count(DISTINCT clicks) FROM (SELECT platform, count(*) FILTER (WHERE event_type = 'click') AS clicks, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'search', event_type = 'click', event_type = 'checkout') AS level FROM %s) AS u GROUP BY 1, 2"
+            .formatted(source);
+
+    assertMatchesReference(cluster, sql);
+    assertMatchesReference(
+        cluster, sql.replace(", count(DISTINCT clicks)", "") + " ORDER BY n DESC, 1, 2 LIMIT 5");
+    assertThat(
+            String.join(
+                "\n", TestCluster.runStatement(cluster.openSession(), "EXPLAIN ANALYZE " + sql)))
+        .contains("funnel events sent to a merge");
   }
 
   @Test
@@ -247,7 +401,7 @@ class DistributedQueryTest {
     try (CatalogSnapshot snapshot = cluster.catalog.openLatestSnapshot()) {
       TableSnapshot table = snapshot.getTable("events");
       ShardLayout layout =
-          new LayoutService(null, cluster.catalog, null).getLayout(table.getDefinition().tableId());
+          new LayoutReader(cluster.catalog).getLayout(table.getDefinition().tableId());
       // The range is open, and the table ends within its first cell.
       TimeRange times = new TimeRange(START_MILLIS + 590_000, Long.MAX_VALUE);
 
@@ -298,6 +452,29 @@ class DistributedQueryTest {
       assertMatchesReference(
           faultyCluster, "SELECT page, count(DISTINCT user_id) FROM events GROUP BY page");
       faultyCluster.releaseOutputsOfStoppedNodes();
+    }
+  }
+
+  @Test
+  void spillsIntermediateResultsThatExceedTheQueryLimit(@TempDir Path directory)
+      throws InterruptedException {
+    String rows =
+        "(SELECT event_id, user_id, event_time, platform, repeat(md5(event_id::text), 12) AS id FROM events WHERE event_id % 16 = 0) AS wide";
+    try (TestCluster smallCluster =
+        createCluster(directory, 2, Map.of("query.max_memory", "64MiB"))) {
+      for (String sql :
+          List.of(
+              "SELECT count(*), count(DISTINCT id) FROM %s",
+              "SELECT platform, count(DISTINCT id), count(DISTINCT reverse(id)) FROM %s GROUP BY 1",
+              "SELECT max(n), count(*) FROM (SELECT row_number() OVER (PARTITION BY id) AS n FROM %s) AS ranked",
+              "SELECT id, count(*) AS n FROM %s GROUP BY 1 ORDER BY n DESC, 1 LIMIT 5",
+              "SELECT count(*) FROM %s JOIN events ON id = repeat(md5(events.event_id::text), 12)",
+              "SELECT sum(n), count(*) FROM (SELECT count(*) AS n FROM (SELECT user_id, id, row_number() OVER (PARTITION BY user_id, id) AS rank FROM %s) AS ranked GROUP BY user_id, id, rank) AS counted",
+              "SELECT event_id FROM %s ORDER BY id DESC OFFSET 50000 LIMIT 9000",
+              "SELECT event_id FROM %s ORDER BY platform, id OFFSET 70000")) {
+        assertThat(assertMatchesReference(smallCluster, sql.formatted(rows))).isNotEmpty();
+      }
+      smallCluster.waitUntilMemoryIsFree();
     }
   }
 

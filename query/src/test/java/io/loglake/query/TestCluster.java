@@ -2,6 +2,8 @@ package io.loglake.query;
 
 import com.google.common.reflect.Reflection;
 import io.loglake.catalog.Catalog;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.state.LocalCatalog;
@@ -14,8 +16,14 @@ import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
@@ -25,28 +33,30 @@ import io.loglake.engine.PlanExecutor;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.SimpleQueryContext;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.format.DataFileReader;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
 import io.loglake.rpc.NettyRpcClient;
 import io.loglake.rpc.NettyRpcServer;
+import io.loglake.rpc.RelayingRpcClient;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcOptions;
 import io.loglake.rpc.RpcServer;
 import io.loglake.sql.SqlService;
 import io.loglake.sql.SqlSession;
-import io.loglake.workload.EventSchema;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -54,6 +64,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.parallel.Execution;
 
 /** Query nodes in one process, over real sockets, with a single-node executor as the reference. */
 final class TestCluster implements AutoCloseable {
@@ -63,7 +74,9 @@ final class TestCluster implements AutoCloseable {
   private final ObjectStore store = new MemoryObjectStore();
   private final NettyRpcClient rpc = new NettyRpcClient(RpcOptions.create("secret"));
   final List<QueryService> services = new ArrayList<>();
-  private final Map<Long, List<Batch>> batchesByTable = new HashMap<>();
+  private final Map<Long, List<StoredBatch>> batchesByTable = new ConcurrentHashMap<>();
+
+  private final ListMultimap<Long, EncodedFile> filesByTable = LinkedListMultimap.create();
 
   /** Runs before each call between nodes, with the address and the method. */
   volatile BiConsumer<String, RpcMethod> callObserver = (_, _) -> {};
@@ -112,7 +125,7 @@ final class TestCluster implements AutoCloseable {
               createObservedCatalog(nodeId),
               store,
               createStoppableServer(servers.get(index)),
-              observedRpc));
+              new RelayingRpcClient(observedRpc)));
     }
   }
 
@@ -135,24 +148,90 @@ final class TestCluster implements AutoCloseable {
   void appendFile(String tableName, Batch rows) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       TableDefinition table = snapshot.findTable(tableName).orElseThrow().getDefinition();
-      List<Batch> batches = batchesByTable.computeIfAbsent(table.tableId(), _ -> new ArrayList<>());
+      List<StoredBatch> batches =
+          batchesByTable.computeIfAbsent(table.tableId(), _ -> new CopyOnWriteArrayList<>());
       EncodedFile file =
           DataFileWriter.writeFile(
               table.schema(), 0, catalog.allocateFilePath(table.tableId()), List.of(rows));
-      Futures.await(store.writeObject(file.file().path(), file.content()));
-      catalog.commitCheckpoint(
-          new Checkpoint(
-              table.tableId(),
-              List.of(
-                  new Checkpoint.SourceRange(
-                      batches.size(), 0, new SourcePosition("topic", rows.rowCount(), -1))),
-              List.of(file.file()),
-              List.of()));
+
       for (int start = 0; start < rows.rowCount(); start += 4096) {
         int[] positions = IntStream.range(start, Math.min(rows.rowCount(), start + 4096)).toArray();
-        batches.add(rows.gather(positions, positions.length));
+        batches.add(
+            new StoredBatch(
+                table.schema(),
+                snapshot.findTable(tableName).orElseThrow().getRowCount() + start,
+                rows.gather(positions, positions.length)));
       }
+      commitFile(table.tableId(), file);
     }
+  }
+
+  /**
+   * Appends the files that {@code source} has appended to the tables of the same ids, and shares
+   * their memory.
+   */
+  void appendFilesOf(TestCluster source) {
+    source.batchesByTable.forEach(
+        (tableId, batches) -> batchesByTable.put(tableId, new CopyOnWriteArrayList<>(batches)));
+    source.filesByTable.forEach(
+        (tableId, file) ->
+            commitFile(
+                tableId,
+                new EncodedFile(
+                    file.file().withPath(catalog.allocateFilePath(tableId)), file.content())));
+  }
+
+  private synchronized void commitFile(long tableId, EncodedFile file) {
+    Futures.await(store.writeObject(file.file().path(), file.content()));
+    int sourcePartition = filesByTable.get(tableId).size();
+    filesByTable.put(tableId, file);
+    catalog.commitCheckpoint(
+        new Checkpoint(
+            tableId,
+            List.of(
+                new Checkpoint.SourceRange(
+                    sourcePartition, 0, new SourcePosition("topic", file.file().rowCount(), -1))),
+            List.of(file.file()),
+            List.of()));
+  }
+
+  TableDefinition getTable(String tableName) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      return snapshot.findTable(tableName).orElseThrow().getDefinition();
+    }
+  }
+
+  /** Rewrites the table's level-0 files as one file of {@code level}. */
+  void compactFiles(String tableName, int level) {
+    TableDefinition table = getTable(tableName);
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      List<DataFile> inputs =
+          snapshot
+              .findTable(tableName)
+              .orElseThrow()
+              .findFiles(BucketRange.ALL, TimeRange.ALL)
+              .stream()
+              .filter(file -> file.level() == 0)
+              .toList();
+      EncodedFile output =
+          DataFileWriter.writeFile(
+              table.schema(),
+              level,
+              catalog.allocateFilePath(table.tableId()),
+              inputs.stream().map(file -> readFile(table.schema(), file)).toList());
+      Futures.await(store.writeObject(output.file().path(), output.content()));
+      catalog.replaceFiles(
+          table.tableId(), TableChange.Operation.COMPACT, inputs, List.of(output.file()));
+    }
+  }
+
+  private Batch readFile(TableSchema schema, DataFile file) {
+    DataFileReader reader =
+        Futures.await(DataFileReader.open(store, file, ObjectStore.ReadPriority.SCAN));
+    return Futures.await(
+            reader.fetchBuckets(
+                schema.columns(), BucketRange.ALL, TimeRange.ALL, ObjectStore.ReadPriority.SCAN))
+        .decodeBatch();
   }
 
   SqlSession openSession() {
@@ -198,7 +277,9 @@ final class TestCluster implements AutoCloseable {
   void waitUntilMemoryIsFree() throws InterruptedException {
     for (int index = 0; index < servers.size(); index++) {
       while (!stoppedServers.contains(servers.get(index))
-          && registries.get(index).get("loglake.query.memory.bytes").gauge().value() > 0) {
+          && registries.get(index).get("loglake.query.memory.bytes").gauge().value()
+                  + registries.get(index).get("loglake.query.spilled.bytes").gauge().value()
+              > 0) {
         Thread.sleep(20);
       }
     }
@@ -250,6 +331,32 @@ final class TestCluster implements AutoCloseable {
     rpc.close();
   }
 
+  private List<Batch> readBatches(PlanNode.TableScan scan, long snapshotId) {
+    try (CatalogSnapshot snapshot = catalog.openSnapshot(snapshotId)) {
+      long rowCount = snapshot.findTable(scan.tableId()).orElseThrow().getRowCount();
+      return batchesByTable.getOrDefault(scan.tableId(), List.of()).stream()
+          .filter(batch -> batch.firstRowIndex() < rowCount)
+          .map(batch -> batch.selectColumns(scan.columns()))
+          .toList();
+    }
+  }
+
+  /** Rows with the schema that the table had when they were appended. */
+  private record StoredBatch(TableSchema schema, long firstRowIndex, Batch rows) {
+    Batch selectColumns(List<Column> columns) {
+      return new Batch(
+          columns.stream()
+              .map(
+                  column ->
+                      schema.columns().contains(column)
+                          ? rows.getColumn(schema.getColumnIndex(column.fieldId()))
+                          : Vectors.createVector(
+                              column.type(), Collections.nCopies(rows.rowCount(), null)))
+              .toList(),
+          rows.rowCount());
+    }
+  }
+
   /** Runs the undistributed plan over the rows in memory, with no cache and no scan kernel. */
   private final class ReferenceExecutor implements PlanExecutor {
     @Override
@@ -262,20 +369,7 @@ final class TestCluster implements AutoCloseable {
                     case PlanNode.Input input ->
                         BatchStream.of(request.inputs().get(input.inputId()));
                     case PlanNode.TableScan scan ->
-                        BatchStream.of(
-                            batchesByTable.getOrDefault(scan.tableId(), List.of()).stream()
-                                .map(
-                                    batch ->
-                                        new Batch(
-                                            scan.columns().stream()
-                                                .map(
-                                                    column ->
-                                                        batch.getColumn(
-                                                            EventSchema.TABLE_SCHEMA.getColumnIndex(
-                                                                column.fieldId())))
-                                                .toList(),
-                                            batch.rowCount()))
-                                .toList());
+                        BatchStream.of(readBatches(scan, request.snapshotId()));
                     default -> null;
                   },
               new SimpleQueryContext());

@@ -6,7 +6,9 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.BatchCodec;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.value.Numbers;
 import io.loglake.query.plan.Placement;
+import io.loglake.query.plan.RankedStage;
 import io.loglake.query.plan.Ranking;
 import io.loglake.query.plan.Stage;
 import io.loglake.query.worker.GroupBounds;
@@ -32,17 +34,13 @@ final class CandidateGroups {
   private static final double BOUND_MARGIN = 1 + 1e-6;
 
   private final Placement.TopGroups top;
-  private final Function<Stage, List<TaskResult>> readResults;
+
   private final QueryAccount account;
   private final GroupBounds bounds;
 
-  private CandidateGroups(
-      Placement.TopGroups top,
-      Function<Stage, List<TaskResult>> readResults,
-      QueryAccount account,
-      GroupBounds bounds) {
+  private CandidateGroups(Placement.TopGroups top, QueryAccount account, GroupBounds bounds) {
     this.top = top;
-    this.readResults = readResults;
+
     this.account = account;
     this.bounds = bounds;
   }
@@ -54,6 +52,7 @@ final class CandidateGroups {
   static @Nullable CandidateGroups trySelect(
       Placement.TopGroups top,
       Function<Stage, List<TaskResult>> readResults,
+      int candidateCount,
       QueryAccount account) {
     List<TaskResult> results =
         top.sources().stream()
@@ -65,26 +64,38 @@ final class CandidateGroups {
             .anyMatch(result -> result.bounds() == null && !result.locations().isEmpty())) {
       return null;
     }
-    for (Placement.RankedStage source : top.sources()) {
+    for (RankedStage source : top.sources()) {
       parts.add(
           GroupBounds.summarizeRows(
-              TaskResult.listRows(readResults.apply(source.stage())), source.ranking(), account));
+              TaskResult.listRows(readResults.apply(source.stage())),
+              source.ranking(),
+              2 * candidateCount,
+              account));
     }
     Ranking ranking = top.sources().getFirst().ranking();
-    GroupBounds bounds =
-        GroupBounds.addBounds(parts, ranking.keyTypes(), ranking.getCandidateCount(), account);
+    GroupBounds bounds = GroupBounds.addBounds(parts, ranking.keyTypes(), candidateCount, account);
     return bounds.groups().rowCount() < ranking.topGroupCount()
             || Double.isInfinite(bounds.threshold())
         ? null
-        : new CandidateGroups(top, readResults, account, bounds);
+        : new CandidateGroups(top, account, bounds);
+  }
+
+  /** Returns the bound of all other groups. */
+  double getThreshold() {
+    return bounds.threshold();
+  }
+
+  Batch getKeys() {
+    return bounds.getKeys();
   }
 
   /** Returns the results of each source, reduced to the partial rows of the candidates. */
-  Map<Stage, List<TaskResult>> fetchRows(RpcClient rpc, Duration timeout) {
+  Map<Stage, List<TaskResult>> fetchRows(
+      Function<Stage, List<TaskResult>> readResults, RpcClient rpc, Duration timeout) {
     List<DataType> keyTypes = top.sources().getFirst().ranking().keyTypes();
     List<byte[]> keyFrames = List.of(BatchCodec.encode(List.of(bounds.getKeys())));
     Map<Stage, List<CompletableFuture<byte[]>>> repliesByStage = new HashMap<>();
-    for (Placement.RankedStage source : top.sources()) {
+    for (RankedStage source : top.sources()) {
       List<CompletableFuture<byte[]>> replies = new ArrayList<>();
       for (TaskResult result : readResults.apply(source.stage())) {
         if (!result.locations().isEmpty()) {
@@ -137,6 +148,6 @@ final class CandidateGroups {
     ColumnVector values = batches.getLast().getColumn(top.sortColumn());
     int lastRow = batches.getLast().rowCount() - 1;
     return !values.isNull(lastRow)
-        && GroupBounds.getValue(values, lastRow) > BOUND_MARGIN * bounds.threshold();
+        && Numbers.getUpperBound(values, lastRow) > BOUND_MARGIN * bounds.threshold();
   }
 }

@@ -29,9 +29,9 @@ public final class Combiner {
   private final Worker worker;
   private final AtomicInteger taskCount = new AtomicInteger();
 
-  Combiner(Coordinator.Services services, Worker worker) {
+  Combiner(Coordinator.Services services) {
     this.services = services;
-    this.worker = worker;
+    worker = services.localWorker();
   }
 
   /** Handles {@link Protocol#RUN_GROUP_TASK}. Canceling the future cancels the workers' tasks. */
@@ -75,11 +75,16 @@ public final class Combiner {
                   task, Protocol.readRawFrames(frames.duplicate()), arrivalNanos),
               request.entries(),
               request.suspectedNodeIds(),
-              TaskSender.INLINE_BYTES_PER_GROUP);
+              TaskSender.INLINE_BYTES_PER_GROUP,
+              new CompletableFuture<>());
       return worker.encodeResponse(
-          task, account, combineResults(task, frames, results, account), sender.createReport());
+          task,
+          arrivalNanos,
+          account,
+          combineResults(task, frames, results, account),
+          sender.createReport());
     } catch (RuntimeException | Error failure) {
-      return worker.encodeFailure(task, account, failure);
+      return worker.encodeFailure(task, arrivalNanos, account, failure);
     } finally {
       taskCount.decrementAndGet();
     }
@@ -111,6 +116,10 @@ public final class Combiner {
             .toList(),
         ranking == null || bounds.isEmpty()
             ? null
-            : GroupBounds.addBounds(bounds, ranking.keyTypes(), ranking.getBoundCount(), account));
+            : GroupBounds.addBounds(
+                bounds,
+                ranking.keyTypes(),
+                ranking.getBoundCount(bounds.stream().anyMatch(GroupBounds::lacksRows)),
+                account));
   }
 }

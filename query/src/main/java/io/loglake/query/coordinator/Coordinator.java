@@ -1,5 +1,7 @@
 package io.loglake.query.coordinator;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
@@ -8,11 +10,14 @@ import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.engine.PlanExecutor;
 import io.loglake.engine.memory.MemoryPool;
-import io.loglake.query.layout.LayoutService;
+import io.loglake.query.layout.LayoutReader;
 import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.StageEvaluator;
 import io.loglake.query.plan.StagePrinter;
 import io.loglake.query.worker.Protocol;
+import io.loglake.query.routing.CombinerRouter;
+import io.loglake.query.routing.WorkerRouter;
+import io.loglake.query.worker.CostHistory;
 import io.loglake.query.worker.Worker;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
@@ -27,7 +32,7 @@ import java.util.stream.Collectors;
 
 /** Admits and runs the queries of this node's clients. */
 public final class Coordinator implements PlanExecutor {
-  private static final int MAX_CONCURRENT_HEDGE_COUNT = 2;
+  private static final int MAX_SESSION_COUNT = 10_000;
 
   /** Absorbs bursts, and keeps clients that retry at once from spending the node on refusals. */
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(1);
@@ -40,22 +45,29 @@ public final class Coordinator implements PlanExecutor {
   /** What all queries of a coordinator share. */
   record Services(
       Catalog catalog,
-      LayoutService layouts,
+      LayoutReader layouts,
       WorkerRouter router,
       CombinerRouter combiners,
       RpcClient rpc,
       MemoryPool memory,
       Executor threads,
-      Semaphore hedgePermits,
-      Set<String> runningAttemptIds) {}
+Set<String> runningAttemptIds,      Worker localWorker,
+      RowEstimator rows,
+      SelectiveFilters filters,
+      SlackPolicy slack,
+      LoadingCache<Integer, CostHistory> costsBySession,
+      HedgeBudget scanHedges,
+      HedgeBudget lookupHedges) {}
 
   public Coordinator(
       Catalog catalog,
-      LayoutService layouts,
+      LayoutReader layouts,
       WorkerRouter router,
       CombinerRouter combiners,
       RpcClient rpc,
       MemoryPool memory,
+      Worker localWorker,
+      Duration targetLatency,
       int maxQueryCount) {
     services =
         new Services(
@@ -65,19 +77,27 @@ public final class Coordinator implements PlanExecutor {
             combiners,
             rpc,
             memory,
-            // A stage that computes on a virtual thread would keep its carrier from all others.
-            Executors.newCachedThreadPool(
-                Thread.ofPlatform().name("query-stage-", 0).daemon().factory()),
-            new Semaphore(MAX_CONCURRENT_HEDGE_COUNT),
-            ConcurrentHashMap.newKeySet());
+// A stage that computes on a virtual thread would keep its carrier from all others.
+Executors.newCachedThreadPool(Thread.ofPlatform().name("query-stage-", 0).daemon().factory()), ConcurrentHashMap.newKeySet(),            
+            localWorker,
+            new RowEstimator(),
+            new SelectiveFilters(localWorker::estimateBacklogNanos),
+            new SlackPolicy(targetLatency),
+            Caffeine.newBuilder()
+                .maximumSize(MAX_SESSION_COUNT)
+                .expireAfterAccess(Duration.ofMinutes(10))
+                .executor(Runnable::run)
+                .build(_ -> new CostHistory()),
+            new HedgeBudget(),
+            new HedgeBudget());
     this.maxQueryCount = maxQueryCount;
     scanPermits = new Semaphore(maxQueryCount, true);
     lookupPermits = new Semaphore(maxQueryCount, true);
   }
 
   /** Returns the combiner of this node, which shares this coordinator's view of the workers. */
-  public Combiner createCombiner(Worker localWorker) {
-    return new Combiner(services, localWorker);
+  public Combiner createCombiner() {
+    return new Combiner(services);
   }
 
   /** Handles {@link Protocol#FIND_RUNNING_QUERIES}. */

@@ -12,6 +12,7 @@ import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.Stage;
 import io.loglake.query.worker.ConcatenatedStream;
+import io.loglake.query.worker.CostHistory;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.QueryAccount;
 import java.time.Duration;
@@ -25,6 +26,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +63,7 @@ final class QueryExecution implements PlanExecutor.Execution {
   private final CompletableFuture<Boolean> hasTimedOut = new CompletableFuture<>();
   private final List<QueryAccount> attemptAccounts = new CopyOnWriteArrayList<>();
   private final Map<Long, ShardLayout> layoutByTable = new ConcurrentHashMap<>();
-  private volatile Supplier<Protocol.TaskTime> slowestTask = () -> TaskSender.NO_TASK;
+private final AtomicReference<@Nullable ScanSize> firstScan = new AtomicReference<>();  private volatile Supplier<Protocol.TaskTime> slowestTask = () -> TaskSender.NO_TASK;
 
   /** Guards the following fields. The reader holds it for all of {@link #readBatch}. */
   private final ReentrantLock readLock = new ReentrantLock();
@@ -69,6 +72,8 @@ final class QueryExecution implements PlanExecutor.Execution {
   private @Nullable BatchStream rows;
   private boolean isExhausted;
   private boolean isReleased;
+
+  private record ScanSize(long rowCount, long slackNanos) {}
 
   QueryExecution(
       PlanExecutor.Request request,
@@ -132,6 +137,13 @@ final class QueryExecution implements PlanExecutor.Execution {
       var _ = cancellation.thenAccept(attempt.getAccount()::cancel);
       try {
         rows = startAttempt(attempt);
+        ScanSize scan = firstScan.get();
+        if (scan != null) {
+          getCostHistory().recordScan(attempt.getAccount().getExcessNanos());
+          services
+              .slack()
+              .recordScan(scan.rowCount, scan.slackNanos, System.nanoTime() - startNanos);
+        }
       } catch (LogLakeException failure) {
         attempt.close();
         if (failure.getErrorCode() != ErrorCode.UNAVAILABLE
@@ -199,10 +211,31 @@ final class QueryExecution implements PlanExecutor.Execution {
     return services
         .memory()
         .createQueryOwner(
-            attemptId, MemoryPool.Priority.ofQuery(isLookup), request.maxMemoryBytes());
+            attemptId, getCostClass().selectMemoryPriority(isLookup), request.maxMemoryBytes());
   }
 
-  long getAgeMillis() {
+  /**
+   * The first scan decides the deadline of all stages, so that a later one does not queue again.
+   */
+  void registerScan(long rowCount) {
+    firstScan.compareAndSet(null, new ScanSize(rowCount, services.slack().getSlackNanos(rowCount)));
+  }
+
+  /** Returns the time until the query is due, which is negative afterwards. */
+  long getDeadlineMillis() {
+    ScanSize scan = firstScan.get();
+    return (scan == null ? 0 : TimeUnit.NANOSECONDS.toMillis(scan.slackNanos)) - getAgeMillis();
+  }
+
+  CostHistory.CostClass getCostClass() {
+    return isLookup ? CostHistory.CostClass.ORDINARY : getCostHistory().getCostClass();
+  }
+
+  private CostHistory getCostHistory() {
+    return services.costsBySession().get(request.sessionId());
+  }
+
+  private long getAgeMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 

@@ -121,13 +121,17 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   }
 
   @Override
+  public long measureBytes(List<Stage> stages) {
+    return awaitResults(stages).stream().mapToLong(TaskResult::getSizeBytes).sum();
+  }
+
+  @Override
   public boolean canBroadcast(List<Stage> stages) {
-    long sizeBytes = awaitResults(stages).stream().mapToLong(TaskResult::getSizeBytes).sum();
-    return sizeBytes
+    return measureBytes(stages)
         <= Math.min(
             Math.min(MAX_BROADCAST_BYTES, getMemoryLimitBytes() / (2 * TASK_BYTES_PER_INPUT_BYTE)),
             Math.min(MAX_BROADCAST_TOTAL_BYTES, getMemoryLimitBytes() / 4)
-                / services.router().findCandidates(Set.of()).size());
+                / services.router().findWorkers(Set.of()).size());
   }
 
   /** Opens the fragment of {@code stage} on the calling thread, over all rows of its inputs. */
@@ -263,20 +267,14 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
    * Runs the stage on the candidate groups, and on all groups if that does not decide its result.
    */
   private List<TaskResult> runOnTopGroups(Stage stage, Placement.TopGroups top) {
-    top.sources().forEach(source -> startStage(source.stage(), false, source.ranking()));
-    CandidateGroups candidates =
-        CandidateGroups.trySelect(top, source -> awaitResults(List.of(source)), account);
-    if (candidates != null) {
-      List<TaskResult> results =
-          new StageRunner(
-                  this,
-                  candidates.fetchRows(services.router()::callWorker, query.getRemainingTimeout()))
-              .runLocally(stage);
-      if (candidates.isFinal(TaskResult.listRows(results))) {
-        return results;
-      }
-    }
-    return runLocally(stage);
+    return List.of(
+        TaskResult.of(
+            new TopGroupsRunner(
+                    top,
+                    (source, ranking) -> startStage(source, false, ranking),
+                    results -> readAccounted(new StageRunner(this, results).openLocally(stage)),
+                    services.router()::callWorker, query, account)
+                .computeRows()));
   }
 
   private List<Batch> readAccounted(BatchStream stream) {
@@ -294,7 +292,8 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   private List<TaskResult> runOnShards(
       Stage stage, Placement.Shards placement, boolean isStreamed, @Nullable Ranking ranking) {
     long tableId = placement.getTableId();
-    List<ShardLayout.Entry> entries = query.getLayout(tableId).selectEntries(placement);
+    ShardLayout layout = query.getLayout(tableId);
+    List<ShardLayout.Entry> entries = layout.selectEntries(placement);
     Set<Integer> buckets = placement.buckets();
     if (buckets != null && placement.selection() != Placement.Selection.ONLY_STRIPES) {
       account.addCount(QueryContext.Counter.BUCKETS_PRUNED, Buckets.BUCKET_COUNT - buckets.size());
@@ -302,10 +301,32 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     if (entries.isEmpty()) {
       return List.of();
     }
-    TaskSender.Template template =
-        createTemplates(stage, tableId, 1, Fragmenter.isLookup(buckets), isStreamed, ranking)
-            .getFirst();
-    return runWithPermit(() -> sender.runOnShards(template, entries));
+    if (Fragmenter.isLookup(buckets)) {
+      TaskSender.Template template = createTemplates(stage, tableId, 0, 1, true, isStreamed, ranking).getFirst(); return runWithPermit(() -> sender.runOnShards(template, layout, entries));
+    }
+    long rowCount = services.rows().estimateRowCount(placement.table(), placement.times());
+    Optional<SelectiveFilters.Key> filter = SelectiveFilters.findKey(stage.getFragment().plan());
+    long startRowCount = account.getCount(QueryContext.Counter.ROWS_SCANNED);
+    long startCpuNanos = account.getCount(QueryContext.Counter.CPU_NANOS);
+    List<TaskResult> results = null;
+    if (filter.filter(services.filters()::tryStartLookup).isPresent()) {
+      TaskSender.Template template = createTemplates(stage, tableId, 0, 1, true, false, ranking).getFirst(); results = runWithPermit(() -> Optional.ofNullable(sender.tryRunOnShards(template, layout, entries, SelectiveFilters.LOOKUP_TIMEOUT))).orElse(null);
+    }
+    if (results == null) {
+      query.registerScan(rowCount);
+      long rowsPerShard = 1 + rowCount / layout.entries().size();
+      TaskSender.Template template = createTemplates(stage, tableId, rowsPerShard, 1, false, isStreamed, ranking).getFirst(); results = runWithPermit(() -> sender.runOnShards(template, layout, entries));
+    }
+    if (filter.isPresent()) {
+      services
+          .filters()
+          .recordScan(
+              filter.get(),
+              rowCount,
+              account.getCount(QueryContext.Counter.ROWS_SCANNED) - startRowCount,
+              (account.getCount(QueryContext.Counter.CPU_NANOS) - startCpuNanos) / entries.size());
+    }
+    return results;
   }
 
   private List<TaskResult> runOnPartitions(
@@ -321,15 +342,15 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     if (sizeBytes <= MIN_PARTITION_BYTES || heldOutputCount == 0) {
       return runLocally(stage);
     }
-    List<NodeInfo> workers = services.router().findCandidates(Set.of());
-    int coreCount = workers.stream().mapToInt(NodeInfo::coreCount).sum();
+    List<NodeInfo> workers =
+        services.router().preferHealthy(services.router().findWorkers(Set.of()));
+int coreCount = workers.stream().mapToInt(NodeInfo::coreCount).sum();
     long parallelCount =
         Math.min(
             coreCount,
             Math.ceilDiv(
                 sizeBytes,
                 Math.max(MIN_PARTITION_BYTES, PARTITION_BYTES_PER_PRODUCER * heldOutputCount)));
-
     long waveBytes = workers.size() * (getMemoryLimitBytes() / TASK_BYTES_PER_INPUT_BYTE);
     long partitionBytes =
         Math.clamp(waveBytes / coreCount, MIN_PARTITION_BYTES, MAX_PARTITION_BYTES);
@@ -338,7 +359,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     // A streamed task keeps its operators until it is read, which starts after the last wave.
     List<TaskSender.Template> templates =
         createTemplates(
-            stage, 0, partitionCount, false, isStreamed && partitionCount <= waveSize, ranking);
+            stage, 0, 0, partitionCount, false, isStreamed && partitionCount <= waveSize, ranking);
     List<TaskResult> results = new ArrayList<>();
     for (List<TaskSender.Template> wave : Lists.partition(templates, waveSize)) {
       results.addAll(runWithPermit(() -> sender.runOnPartitions(wave, workers, partitionCount)));
@@ -346,7 +367,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     return results;
   }
 
-  private List<TaskResult> runWithPermit(Supplier<List<TaskResult>> tasks) {
+  private <T> T runWithPermit(Supplier<T> tasks) {
     // Cancellation ends the stages that hold the permits, and thereby this wait.
     stagePermits.acquireUninterruptibly();
     try {
@@ -370,6 +391,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   private List<TaskSender.Template> createTemplates(
       Stage stage,
       long tableId,
+      long rowsPerShard,
       int partitionCount,
       boolean isLookup,
       boolean isStreamed,
@@ -398,7 +420,9 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
               tableId,
               List.of(),
               taskInputs,
-              query.getAgeMillis(),
+              rowsPerShard,
+              query.getDeadlineMillis(),
+              query.getCostClass(),
               query.getRemainingTimeout().toMillis(),
               query.getMaxMemoryBytes(),
               0,

@@ -1,40 +1,51 @@
 package io.loglake.query.coordinator;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.engine.QueryContext;
+import io.loglake.query.routing.WorkerRouter;
 import io.loglake.query.worker.QueryAccount;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the tasks of one stage. The work of a failed or very slow task is sent to other nodes, and
+ * Runs the tasks of one stage. The work of a failed or late task is sent to other nodes, and
  * exactly one of the attempts supplies the result for that work.
  *
  * @param <U> the unit of work: a shard or a hash partition
  */
 final class TaskGroup<U> {
   private static final int MAX_ATTEMPT_COUNT = 4;
-  private static final long HEDGE_CHECK_MILLIS = 500;
+  private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
-  /** A hedge starts from a colder cache, so only a task far slower than the others gets one. */
-  private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** A task is late once it has taken this share longer than the tasks that it is compared with. */
+  private static final double HEDGE_DELAY_SHARE = 0.2;
 
-  private static final int HEDGE_DELAY_FACTOR = 5;
+  /** Tasks are checked whenever the stage has become older by one part in this many. */
+  private static final int CHECK_INTERVAL_DIVISOR = 16;
+
+  /**
+   * Checks of tasks that stay late back off to one part in this many of the time since the median
+   * task.
+   */
+  private static final int BACKOFF_DIVISOR = 3;
 
   /** Stands in for the median duration in a stage that has only one task. */
   private static final long SINGLE_TASK_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -43,6 +54,14 @@ final class TaskGroup<U> {
   interface Transport<U> {
     /** Returns null if every node is excluded. */
     @Nullable NodeInfo selectNode(U unit, Set<String> excludedNodeIds);
+
+    /** Returns the node that should also run a unit that is late on {@code lateNode}, if any. */
+    @Nullable NodeInfo selectHedgeNode(U unit, NodeInfo lateNode, Set<String> excludedNodeIds);
+
+    /** Returns whether tasks wait in no queue, so that a single one is late after a fixed time. */
+    default boolean isLookup() {
+      return false;
+    }
 
     /** Returns whether one task can run several units. */
     default boolean canShareTask() {
@@ -55,51 +74,94 @@ final class TaskGroup<U> {
 
   private final Transport<U> transport;
   private final QueryAccount account;
-  private final Semaphore hedgePermits;
-  private final Predicate<NodeInfo> isStalled;
+  private final HedgeBudget hedgeBudget;
+  private final WorkerRouter router;
   private final long startNanos = System.nanoTime();
 
-  /**
-   * {@code hedgePermits} bounds the concurrent hedges of all queries, so that hedging cannot cause
-   * overload.
-   */
   TaskGroup(
-      Transport<U> transport,
-      QueryAccount account,
-      Semaphore hedgePermits,
-      Predicate<NodeInfo> isStalled) {
-    this.isStalled = isStalled;
+      Transport<U> transport, QueryAccount account, HedgeBudget hedgeBudget, WorkerRouter router) {
     this.transport = transport;
     this.account = account;
-    this.hedgePermits = hedgePermits;
+    this.hedgeBudget = hedgeBudget;
+    this.router = router;
   }
 
-  /** Runs each of {@code units} exactly once in the returned results. Blocks. */
-  List<TaskResult> runUnits(List<U> units) {
-    List<Assignment> assignments = assignUnits(units, Set.of());
+  /**
+   * Runs each of {@code units} exactly once in the returned results. Blocks, at most until {@code
+   * abortion} completes with the error to throw.
+   */
+  List<TaskResult> runUnits(List<U> units, CompletableFuture<LogLakeException> abortion) {
+    List<Assignment> assignments =
+        assignUnits(units, Set.of(), unit -> transport.selectNode(unit, Set.of()));
+    hedgeBudget.recordTasks(assignments.size());
     CompletableFuture<List<TaskResult>> results = collectResults(assignments);
     account.addCancelAction(() -> results.cancel(false));
-    while (!Futures.awaitCompletion(results, Duration.ofMillis(HEDGE_CHECK_MILLIS))) {
-      long[] durations =
-          assignments.stream().mapToLong(assignment -> assignment.durationNanos).sorted().toArray();
-      long medianNanos =
-          durations.length == 1 ? SINGLE_TASK_NANOS : durations[(durations.length - 1) / 2];
-      long elapsedNanos = System.nanoTime() - startNanos;
-      if (elapsedNanos > MIN_HEDGE_DELAY_NANOS && elapsedNanos / HEDGE_DELAY_FACTOR > medianNanos) {
-        assignments.forEach(Assignment::tryHedge);
-      }
+    var _ = abortion.thenAccept(results::completeExceptionally);
+    long singleTaskNanos = transport.isLookup() ? 0 : SINGLE_TASK_NANOS; long medianNanos = assignments.size() == 1 ? singleTaskNanos : awaitMedianNanos(assignments);
+    while (!Futures.awaitCompletion(
+        results, Duration.ofNanos(computeCheckIntervalNanos(medianNanos)))) {
+      hedgeLateTasks(assignments, medianNanos);
     }
     account.checkCanceled();
     return Futures.await(results);
   }
 
-  private List<Assignment> assignUnits(List<U> units, Set<String> excludedNodeIds) {
+  private long computeCheckIntervalNanos(long medianNanos) {
+    long elapsedNanos = getElapsedNanos();
+    return Math.max(
+        MIN_HEDGE_DELAY_NANOS,
+        Math.max(
+            elapsedNanos / CHECK_INTERVAL_DIVISOR, (elapsedNanos - medianNanos) / BACKOFF_DIVISOR));
+  }
+
+  private long getElapsedNanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  /** Blocks until half of {@code assignments} have ended, and returns how long that took. */
+  private long awaitMedianNanos(List<Assignment> assignments) {
+    CountDownLatch half = new CountDownLatch(Math.ceilDiv(assignments.size(), 2));
+    for (Assignment assignment : assignments) {
+      var _ = assignment.result.whenComplete((_, _) -> half.countDown());
+    }
+    Uninterruptibles.awaitUninterruptibly(half);
+    return getElapsedNanos();
+  }
+
+  /**
+   * A hedge has the deadline of its query. On a node that has finished its own task of this stage
+   * it therefore starts at once, and normally cancels the late task before that has started.
+   */
+  private void hedgeLateTasks(List<Assignment> assignments, long medianNanos) {
+    long elapsedNanos = getElapsedNanos();
+    if (!isLate(elapsedNanos, medianNanos, 0)) {
+      return;
+    }
+    Map<String, Long> durationByNode = new HashMap<>();
+    assignments.forEach(
+        assignment ->
+            durationByNode.merge(assignment.node.nodeId(), assignment.durationNanos, Math::max));
+    for (Assignment assignment : assignments) {
+      assignment.tryHedge(
+          target ->
+              transport.isLookup()
+                  || isLate(
+                      elapsedNanos,
+                      durationByNode.getOrDefault(target.nodeId(), medianNanos),
+                      router.estimateBacklogNanos(target)));
+    }
+  }
+
+  private static boolean isLate(long elapsedNanos, long expectedNanos, long backlogNanos) {
+    return elapsedNanos - expectedNanos
+        >= MIN_HEDGE_DELAY_NANOS + HEDGE_DELAY_SHARE * Math.max(expectedNanos, backlogNanos);
+  }
+
+  private List<Assignment> assignUnits(
+      List<U> units, Set<String> excludedNodeIds, Function<U, @Nullable NodeInfo> selectNode) {
     Map<NodeInfo, List<U>> unitsByNode = new IdentityHashMap<>();
     for (U unit : units) {
-      NodeInfo node =
-          excludedNodeIds.size() < MAX_ATTEMPT_COUNT
-              ? transport.selectNode(unit, excludedNodeIds)
-              : null;
+      NodeInfo node = excludedNodeIds.size() < MAX_ATTEMPT_COUNT ? selectNode.apply(unit) : null;
       if (node == null) {
         throw new LogLakeException(
             ErrorCode.UNAVAILABLE, "No query node is available: failedNodes=" + excludedNodeIds);
@@ -156,6 +218,7 @@ final class TaskGroup<U> {
     private final List<U> units;
     private final Set<String> excludedNodeIds;
     private volatile long durationNanos = Long.MAX_VALUE;
+    private volatile List<Assignment> backups = List.of();
 
     Assignment(NodeInfo node, List<U> units, Set<String> previouslyExcludedNodeIds, int taskCount) {
       this.node = node;
@@ -180,13 +243,35 @@ final class TaskGroup<U> {
               });
     }
 
-    void tryHedge() {
-      if (!result.isDone()
-          && !hasBackup.get()
-          && isStalled.test(node)
-          && hedgePermits.tryAcquire()) {
-        var _ = result.whenComplete((_, _) -> hedgePermits.release());
-        startBackup();
+    /** Starts the backup if every unit has a hedge node for which {@code isReady} holds. */
+    void tryHedge(Predicate<NodeInfo> isReady) {
+      if (result.isDone()) {
+        return;
+      }
+      if (hasBackup.get()) {
+        backups.forEach(backup -> backup.tryHedgeBackup(isReady));
+        return;
+      }
+      router.getMonitor().pingSilentPeer(node);
+      Map<U, NodeInfo> targetByUnit = new IdentityHashMap<>();
+      for (U unit : units) {
+        NodeInfo target = transport.selectHedgeNode(unit, node, excludedNodeIds);
+        if (target == null || !isReady.test(target)) {
+          return;
+        }
+        targetByUnit.put(unit, target);
+      }
+      if (hedgeBudget.tryAcquire()) {
+        startBackup(targetByUnit::get);
+      }
+    }
+
+    /** A backup has started late, so it is hedged in turn only if its node is unhealthy too. */
+    private void tryHedgeBackup(Predicate<NodeInfo> isReady) {
+      if (!router.getMonitor().isHealthy(node.nodeId())) {
+        tryHedge(isReady);
+      } else if (!result.isDone()) {
+        router.getMonitor().pingSilentPeer(node);
       }
     }
 
@@ -198,19 +283,19 @@ final class TaskGroup<U> {
                 backupCause ->
                     result.completeExceptionally(
                         backupCause.getErrorCode() == ErrorCode.UNAVAILABLE ? cause : backupCause));
-        startBackup();
+        startBackup(unit -> transport.selectNode(unit, excludedNodeIds));
       } else {
         result.completeExceptionally(cause);
       }
     }
 
-    private void startBackup() {
+    private void startBackup(Function<U, @Nullable NodeInfo> selectNode) {
       if (hasBackup.getAndSet(true)) {
         return;
       }
       try {
-        CompletableFuture<List<TaskResult>> backup =
-            collectResults(assignUnits(units, excludedNodeIds));
+        backups = assignUnits(units, excludedNodeIds, selectNode);
+        CompletableFuture<List<TaskResult>> backup = collectResults(backups);
         account.addCount(QueryContext.Counter.TASK_RETRIES, 1);
         var _ = result.whenComplete((_, _) -> backup.cancel(false));
         var _ =

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The output of one task: rows that came with the reply, and rows that workers hold.
  *
  * @param address the worker or combiner that replied
- * @param bounds the bounds of the rows at {@code locations}, if there are any and the task had a
- *     ranking
+ * @param bounds for a task with a ranking, the bounds of the rows that are at {@code locations} or
+ *     were omitted, if any
  */
 record TaskResult(
     List<Batch> rows,

@@ -2,6 +2,7 @@ package io.loglake.query.coordinator;
 
 import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
@@ -9,6 +10,8 @@ import io.loglake.core.table.Shard;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.QueryContext;
 import io.loglake.query.layout.ShardLayout;
+import io.loglake.query.routing.CombinerRouter;
+import io.loglake.query.worker.CostHistory;
 import io.loglake.query.worker.FrameCompression;
 import io.loglake.query.worker.HeldOutputs;
 import io.loglake.query.worker.Protocol;
@@ -17,6 +20,7 @@ import io.loglake.query.worker.Protocol.TaskResponse;
 import io.loglake.query.worker.Protocol.TaskTime;
 import io.loglake.query.worker.QueryAccount;
 import io.loglake.query.worker.TaskOutput;
+import io.loglake.rpc.Coalescer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
@@ -69,6 +73,10 @@ final class TaskSender {
    * @param frames the fragment and the rows of the request's inputs
    */
   record Template(TaskRequest request, List<byte[]> frames, long createdNanos) {
+    long computeSizeBytes() {
+      return frames.stream().mapToLong(frame -> frame.length).sum();
+    }
+
     TaskRequest createRequest(List<Shard> shards, int inlineBytes) {
       return request.assignShards(
           shards,
@@ -93,18 +101,42 @@ final class TaskSender {
   /**
    * Runs a stage once for each of {@code entries}, in a large cluster through combiners. Blocks.
    */
-  List<TaskResult> runOnShards(Template template, List<ShardLayout.Entry> entries) {
-    List<CombinerRouter.Group> groups = services.combiners().groupEntries(entries);
+  List<TaskResult> runOnShards(
+      Template template, ShardLayout layout, List<ShardLayout.Entry> entries) {
+    return runOnShards(template, layout, entries, new CompletableFuture<>());
+  }
+
+  private List<TaskResult> runOnShards(
+      Template template,
+      ShardLayout layout,
+      List<ShardLayout.Entry> entries,
+      CompletableFuture<LogLakeException> abortion) {
+    List<CombinerRouter.Group> groups = services.combiners().groupEntries(layout, entries);
     if (groups.isEmpty()) {
-      return runOnWorkers(template, entries, Set.of(), INLINE_BYTES_PER_STAGE);
+      return runOnWorkers(template, entries, Set.of(), INLINE_BYTES_PER_STAGE, abortion);
     }
     return runUnits(
         groups,
+        abortion,
         new TaskGroup.Transport<>() {
           @Override
           public @Nullable NodeInfo selectNode(
               CombinerRouter.Group group, Set<String> excludedNodeIds) {
             return services.combiners().selectCombiner(group, excludedNodeIds);
+          }
+
+          @Override
+          public @Nullable NodeInfo selectHedgeNode(
+              CombinerRouter.Group group, NodeInfo lateNode, Set<String> excludedNodeIds) {
+            // A healthy combiner hedges the tasks of its group itself.
+            return services.router().getMonitor().isHealthy(lateNode.nodeId())
+                ? null
+                : selectNode(group, excludedNodeIds);
+          }
+
+          @Override
+          public boolean isLookup() {
+            return template.request.isLookup();
           }
 
           @Override
@@ -124,28 +156,79 @@ final class TaskSender {
         });
   }
 
-  /** Sends each worker one task for its share of {@code entries}. Blocks. */
+  /**
+   * Like {@link #runOnShards}, but cancels the tasks and returns null after {@code timeout}, or if
+   * a node is overloaded.
+   */
+  @Nullable List<TaskResult> tryRunOnShards(
+      Template template, ShardLayout layout, List<ShardLayout.Entry> entries, Duration timeout) {
+    LogLakeException expiry =
+        new LogLakeException(ErrorCode.OVERLOADED, "Stage has expired: timeout=" + timeout);
+    try {
+      return runOnShards(
+          template,
+          layout,
+          entries,
+          new CompletableFuture<LogLakeException>()
+              .completeOnTimeout(expiry, timeout.toMillis(), TimeUnit.MILLISECONDS));
+    } catch (LogLakeException failure) {
+      if (failure.getErrorCode() != ErrorCode.OVERLOADED) {
+        throw failure;
+      }
+      return null;
+    }
+  }
+
+  /**
+   * Sends each worker one task for its share of {@code entries}. Blocks, at most until {@code
+   * abortion} completes with the error to throw.
+   */
   List<TaskResult> runOnWorkers(
       Template template,
       List<ShardLayout.Entry> entries,
       Set<String> avoidedNodeIds,
-      int inlineBytes) {
+      int inlineBytes,
+      CompletableFuture<LogLakeException> abortion) {
+    boolean isCostly = template.request.costClass() == CostHistory.CostClass.COSTLY;
     return runUnits(
         entries,
+        abortion,
         new TaskGroup.Transport<>() {
           @Override
           public @Nullable NodeInfo selectNode(
               ShardLayout.Entry entry, Set<String> excludedNodeIds) {
             Set<String> nodeIds = Sets.union(excludedNodeIds, avoidedNodeIds);
-            return template.request.isLookup()
-                ? services.router().selectNode(entry, nodeIds)
-                : services.router().selectNodeByLoad(template.request.tableId(), entry, nodeIds);
+            // A standby lacks the columns that only costly scans read.
+            return template.request.isLookup() || isCostly
+                ? services.router().selectLookupNode(entry, nodeIds)
+                : services.router().selectScanNode(template.request.tableId(), entry, nodeIds);
+          }
+
+          @Override
+          public @Nullable NodeInfo selectHedgeNode(
+              ShardLayout.Entry entry, NodeInfo lateNode, Set<String> excludedNodeIds) {
+            if (isCostly && services.router().getMonitor().isHealthy(lateNode.nodeId())) {
+              return null;
+            }
+            return services
+                .router()
+                .selectHedgeNode(
+                    template.request.tableId(),
+                    entry,
+                    lateNode,
+                    isLookup(),
+                    Sets.union(excludedNodeIds, avoidedNodeIds));
+          }
+
+          @Override
+          public boolean isLookup() {
+            return template.request.isLookup();
           }
 
           @Override
           public CompletableFuture<TaskResult> runTask(
               NodeInfo node, List<ShardLayout.Entry> units, int taskCount) {
-            return sendTask(
+            return sendCoalescedTask(
                 node,
                 template,
                 units.stream().map(ShardLayout.Entry::shard).toList(),
@@ -160,16 +243,27 @@ final class TaskSender {
     int firstWorkerIndex = ThreadLocalRandom.current().nextInt(workers.size());
     return runUnits(
         IntStream.range(0, partitions.size()).boxed().toList(),
+        new CompletableFuture<>(),
         new TaskGroup.Transport<>() {
           @Override
           public @Nullable NodeInfo selectNode(Integer partition, Set<String> excludedNodeIds) {
             List<NodeInfo> candidates =
                 excludedNodeIds.isEmpty()
                     ? workers
-                    : services.router().findCandidates(excludedNodeIds);
+                    : services
+                        .router()
+                        .preferHealthy(services.router().findWorkers(excludedNodeIds));
             return candidates.isEmpty()
                 ? null
                 : candidates.get((firstWorkerIndex + partition) % candidates.size());
+          }
+
+          @Override
+          public @Nullable NodeInfo selectHedgeNode(
+              Integer partition, NodeInfo lateNode, Set<String> excludedNodeIds) {
+            return services.router().getMonitor().isHealthy(lateNode.nodeId())
+                ? null
+                : selectNode(partition, excludedNodeIds);
           }
 
           @Override
@@ -202,43 +296,63 @@ final class TaskSender {
             .thenAccept(cpuNanos -> account.addCount(QueryContext.Counter.CPU_NANOS, cpuNanos));
   }
 
-  private <U> List<TaskResult> runUnits(List<U> units, TaskGroup.Transport<U> transport) {
+  private <U> List<TaskResult> runUnits(
+      List<U> units,
+      CompletableFuture<LogLakeException> abortion,
+      TaskGroup.Transport<U> transport) {
     return new TaskGroup<>(
-            transport, account, services.hedgePermits(), services.router()::isStalled)
-        .runUnits(units);
+            transport,
+            account,
+            transport.isLookup() ? services.lookupHedges() : services.scanHedges(),
+            services.router())
+        .runUnits(units, abortion);
+  }
+
+  /**
+   * Defers a scan that would wait in the queue of {@code worker} anyway. After the first reply,
+   * tasks are hedges or belong to later stages, which have an early deadline and are sent at once.
+   */
+  private CompletableFuture<TaskResult> sendCoalescedTask(
+      NodeInfo worker, Template template, List<Shard> shards, int inlineBytes) {
+    if (template.request.isLookup()
+        || !getSlowestTask().equals(NO_TASK)
+        || template.computeSizeBytes() > Coalescer.MAX_MESSAGE_BYTES
+        || worker.nodeId().equals(services.router().getLocalNodeId())) {
+      return sendTask(worker, template, shards, inlineBytes);
+    }
+    return Futures.startCancelable(
+        () -> sendTask(worker, template, shards, inlineBytes),
+        services
+            .rpc()
+            .getCoalescer(worker.rpcAddress())
+            .createExecutor(
+                services.router().getMonitor().computeRequestDelayNanos(worker.nodeId())));
   }
 
   private CompletableFuture<TaskResult> sendTask(
       NodeInfo worker, Template template, List<Shard> shards, int inlineBytes) {
     long startNanos = System.nanoTime();
-    TaskRequest request = template.createRequest(shards, limitInlineBytes(inlineBytes));
-    return receiveResult(
-        worker,
-        List.of(),
-        request,
-        startNanos,
-        sendReserved(
-            template,
-            () ->
-                services
-                    .router()
-                    .sendTask(
-                        worker,
-                        Protocol.encodeMessage(request, template.frames),
-                        Duration.ofMillis(request.timeoutMillis()))));
+TaskRequest request = template.createRequest(shards, limitInlineBytes(inlineBytes));
+CompletableFuture<byte[]> call = sendReserved(template, () -> {
+byte[] message = Protocol.encodeMessage(request, template.frames);
+return worker.nodeId().equals(services.router().getLocalNodeId())
+? services.localWorker().runTask(message, Coalescer.NONE)
+: services.rpc().call(worker.rpcAddress(), Protocol.RUN_TASK, message, Duration.ofMillis(request.timeoutMillis())); });
+return receiveResult(worker, List.of(), request, startNanos, call);
   }
 
   private CompletableFuture<TaskResult> sendGroupTask(
       NodeInfo combiner, Template template, CombinerRouter.Group group, int inlineBytes) {
     long startNanos = System.nanoTime();
     TaskRequest request = template.createRequest(List.of(), limitInlineBytes(inlineBytes));
-    Set<String> suspectedNodeIds = services.router().listSuspectedNodeIds();
+    Set<String> suspectedNodeIds = services.router().getMonitor().listSuspectedNodeIds();
+Map<String, NodeInfo> workers = services.router().getWorkers();
     byte[] header =
         FrameCompression.compress(
             Json.encode(new Protocol.GroupTaskRequest(request, group.entries(), suspectedNodeIds)));
     return receiveResult(
         combiner,
-        group.members(),
+        group.memberIds().stream().map(workers::get).filter(Objects::nonNull).toList(),
         request,
         startNanos,
         sendReserved(
@@ -267,7 +381,7 @@ final class TaskSender {
   /** Each message has its own copy of the frames, which is reserved until its call ends. */
   private CompletableFuture<byte[]> sendReserved(
       Template template, Supplier<CompletableFuture<byte[]>> send) {
-    long sizeBytes = template.frames.stream().mapToLong(frame -> frame.length).sum();
+    long sizeBytes = template.computeSizeBytes();
     try {
       account.reserveMemory(sizeBytes);
     } catch (LogLakeException failure) {
@@ -297,7 +411,7 @@ final class TaskSender {
               }
               LogLakeException cause = LogLakeException.from(failure);
               if (cause.getErrorCode() == ErrorCode.UNAVAILABLE) {
-                services.router().recordFailure(node);
+                services.router().getMonitor().recordFailure(node.nodeId());
               }
               throw cause;
             });
@@ -316,7 +430,7 @@ final class TaskSender {
   private TaskResult readReply(NodeInfo node, long tableId, ByteBuffer reply, long durationNanos) {
     account.addCount(QueryContext.Counter.EXCHANGE_BYTES, reply.remaining());
     TaskResponse response = Protocol.readJson(reply, TaskResponse.class);
-    services.router().recordLoad(node, tableId, response.load());
+    services.router().getMonitor().recordResponse(node.nodeId(), tableId, response, durationNanos);
     Protocol.GroupReport group =
         Objects.requireNonNullElse(
             response.group(),
@@ -327,6 +441,7 @@ final class TaskSender {
     for (QueryContext.Counter counter : QueryContext.Counter.values()) {
       account.addCount(counter, response.counts().get(counter.ordinal()));
     }
+    account.addExcessNanos(response.excessNanos());
     Protocol.Failure failure = response.failure();
     if (failure != null) {
       throw new LogLakeException(failure.errorCode(), failure.message());

@@ -2,6 +2,7 @@ package io.loglake.query.layout;
 
 import com.github.luben.zstd.Zstd;
 import io.loglake.core.Json;
+import io.loglake.core.cluster.BucketRing;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TimeRange;
@@ -20,20 +21,51 @@ import java.util.function.Predicate;
  * so a stale layout costs cache misses and never changes a result.
  *
  * @param entries sorted by bucket range and covering every row exactly once
+ * @param ring the query nodes from which the candidates of the entries were selected
  * @param isInUse whether queries have read the table, after which the layout changes gradually
  */
-public record ShardLayout(List<Entry> entries, boolean isInUse) {
-  static final String PROPERTY_PREFIX = "query/layout/v1/";
+public record ShardLayout(List<Entry> entries, BucketRing ring, boolean isInUse) {
+  /** The prefix of the catalog properties with layouts of any format version. */
+  static final String PROPERTY_PREFIX = "query/layout/";
 
   /** The layout of a table that has none yet. */
   static final ShardLayout INITIAL =
-      new ShardLayout(List.of(new Entry(Shard.of(BucketRange.ALL), "", "", "")), false);
+      new ShardLayout(
+          List.of(new Entry(Shard.of(BucketRange.ALL), List.of(), "")), BucketRing.EMPTY, false);
 
-  /** A shard and node ids, each empty for none. {@code nextOwner} warms its cache to take over. */
-  public record Entry(Shard shard, String owner, String standby, String nextOwner) {
-    Entry withShard(Shard part) {
-      return new Entry(part, owner, standby, nextOwner);
+  /**
+   * A shard and the ids of its nodes.
+   *
+   * @param candidates up to three nodes in order of preference: the owner, the standby, and one
+   *     that caches nothing of the shard
+   * @param nextOwner the node that warms its cache to take over, or empty
+   */
+  public record Entry(Shard shard, List<String> candidates, String nextOwner) {
+    /** Returns the first candidate, or empty. */
+    public String owner() {
+      return candidates.isEmpty() ? "" : candidates.getFirst();
     }
+
+    /** Returns the second candidate, or empty. */
+    public String standby() {
+      return candidates.size() < 2 ? "" : candidates.get(1);
+    }
+
+    Entry withShard(Shard part) {
+      return new Entry(part, candidates, nextOwner);
+    }
+  }
+
+  static String getPropertyKey(long tableId) {
+    return PROPERTY_PREFIX + "v2/" + tableId;
+  }
+
+  /**
+   * Returns the node ids of each group. The candidates of an entry without a next owner are all in
+   * one group.
+   */
+  public List<List<String>> listGroups() {
+    return ring.groups().stream().map(BucketRing.Group::listNodeIds).toList();
   }
 
   /** Returns the entries that a stage with {@code placement} runs on. */

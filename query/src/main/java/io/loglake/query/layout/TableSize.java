@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts, long minShardRowCount) {
   private static final int SHARDS_PER_CORE = 4;
 
-  private static final long MAX_SHARD_ROW_COUNT = 24_000_000;
   private static final long MAX_WHOLE_BUCKET_ROW_COUNT = 100_000_000;
   private static final double MAX_NODE_SHARE = 0.75;
   private static final int STRIPE_COST_FACTOR = 2;
@@ -30,11 +29,17 @@ record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts, long minS
             BucketRange.ALL,
             new TimeRange(nowMillis - Duration.ofDays(1).toMillis(), Long.MAX_VALUE));
     Map<Integer, Long> rowCounts = new HashMap<>();
-    for (DataFile file :
-        files.isEmpty() ? table.findFiles(BucketRange.ALL, TimeRange.ALL) : files) {
+    List<DataFile> sample =
+        files.isEmpty() ? table.findFiles(BucketRange.ALL, TimeRange.ALL) : files;
+    for (DataFile file : sample) {
       file.hotBucketRowCounts()
           .forEach((bucket, count) -> rowCounts.merge(bucket, count, Long::sum));
     }
+    // Scaled to the whole table, so that older rows do not dilute the share of a hot bucket.
+    double scale =
+        (double) table.getRowCount()
+            / Math.max(1, sample.stream().mapToLong(DataFile::rowCount).sum());
+    rowCounts.replaceAll((_, count) -> (long) (count * scale));
     return new TableSize(table.getRowCount(), rowCounts, minShardRowCount);
   }
 
@@ -42,10 +47,7 @@ record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts, long minS
    * Returns the number of equal bucket ranges, a power of two, for a cluster of {@code coreCount}.
    */
   int computeRangeCount(int coreCount) {
-    long count =
-        Math.max(
-            Math.min(rowCount / minShardRowCount, (long) SHARDS_PER_CORE * coreCount * 3 / 4),
-            rowCount / MAX_SHARD_ROW_COUNT);
+    long count = Math.min(rowCount / minShardRowCount, (long) SHARDS_PER_CORE * coreCount * 3 / 4);
     return (int) LongMath.ceilingPowerOfTwo(Math.clamp(count, 1, MAX_SHARD_COUNT));
   }
 

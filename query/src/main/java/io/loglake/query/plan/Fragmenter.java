@@ -11,16 +11,19 @@ import io.loglake.engine.AggregateSplitter;
 import io.loglake.engine.PlanExecutor;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
-import io.loglake.scan.ScanPredicates;
+import io.loglake.scan.task.ScanPredicates;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,10 @@ public final class Fragmenter {
   private final StageBuilder builder;
   private final JoinFragmenter joinFragmenter;
   private final TopGroupsMatcher topGroups = new TopGroupsMatcher();
+  private final StageEvaluator evaluator;
+
+  /** The relations of the nodes that several plans read. */
+  private final Map<PlanNode, Relation> relationBySharedNode = new IdentityHashMap<>();
 
   private Fragmenter(
       CatalogSnapshot snapshot,
@@ -44,6 +51,7 @@ public final class Fragmenter {
       StageEvaluator evaluator,
       Predicate<Placement.Shards> hasStripes) {
     this.snapshot = snapshot;
+    this.evaluator = evaluator;
     this.constantInputs = constantInputs;
     builder = new StageBuilder(constantInputs.size(), evaluator, hasStripes);
     joinFragmenter = new JoinFragmenter(builder, evaluator::canBroadcast);
@@ -87,6 +95,9 @@ public final class Fragmenter {
   }
 
   private Relation distribute(PlanNode node) {
+    if (relationBySharedNode.get(node) instanceof Relation shared) {
+      return shared;
+    }
     return switch (node) {
       case PlanNode.TableScan scan -> distributeScan(scan, null);
       case PlanNode.Input input ->
@@ -102,8 +113,15 @@ public final class Fragmenter {
       case PlanNode.Project project -> distribute(project.input()).append(node);
       case PlanNode.Replicate replicate -> distribute(replicate.input()).append(node);
       case PlanNode.Aggregate aggregate ->
-          distributeAggregate(aggregate, distribute(aggregate.input()));
-      case PlanNode.Sort sort -> pruneGroups(sort, distributeSort(sort, distribute(sort.input())));
+          KeylessFunnel.tryMatch(aggregate) instanceof KeylessFunnel funnel
+              ? distributeOverFunnel(aggregate, funnel)
+              : distributeAggregate(aggregate, distribute(aggregate.input()));
+
+      case PlanNode.Sort sort ->
+          DeferredCalls.tryMatch(sort, this::distributeOnce) instanceof DeferredCalls calls
+              ? distributeInTwoScans(calls)
+              : pruneGroups(sort, distributeSort(sort, distribute(sort.input())));
+
       case PlanNode.Window window ->
           partitionBy(distribute(window.input()), window.partitionColumns()).append(node);
       case PlanNode.Join join ->
@@ -111,6 +129,21 @@ public final class Fragmenter {
       case PlanNode.UnionAll union ->
           distributeUnion(union.inputs().stream().map(this::distribute).toList());
     };
+  }
+
+  private Relation distributeOnce(PlanNode node) {
+    Relation relation = distribute(node);
+    relationBySharedNode.put(node, relation);
+    return relation;
+  }
+
+  private Relation distributeInTwoScans(DeferredCalls calls) {
+    List<Stage> stages = builder.createStages(distribute(calls.createWinnerPlan()));
+    Relation winners = builder.gather(stages);
+    relationBySharedNode.put(winners.plan(), winners);
+    return distribute(
+        calls.createResultPlan(
+            winners.plan(), evaluator.readRows(stages.getFirst()).orElse(List.of())));
   }
 
   private Relation distributeScan(PlanNode.TableScan scan, @Nullable Expression predicate) {
@@ -148,10 +181,68 @@ public final class Fragmenter {
                 call ->
                     call.distinct()
                         && !Collections.disjoint(call.arguments(), input.getDisjointColumns()));
+    if (!countsDistinctKeys
+        && KeylessFunnel.isFunnelByUnit(aggregate)
+        && split.get().isFinishRowWise()) {
+      // A unit such as a session nearly always has one state, so combining would only rehash it.
+      Relation states =
+          builder.repartition(
+              builder.createStages(input, Fragment.of(split.get().getPartial())),
+              split.get().getGroupColumns());
+      return states.replacePlan(split.get().createFinish(states.plan()));
+    }
     List<Stage> partialStages =
         createPartialStages(split.get(), countsDistinctKeys ? input.requireWholeKeys() : input);
     topGroups.addAggregate(aggregate, split.get(), partialStages);
     return distributeSplit(split.get(), partialStages);
+  }
+
+  private Relation distributeOverFunnel(PlanNode.Aggregate aggregate, KeylessFunnel funnel) {
+    Relation rows = distribute(funnel.getFunnel().input());
+    PlanNode.Aggregate outer =
+        funnel.canAddKey(rows) ? funnel.removeRedundantDistinct(aggregate) : aggregate;
+    List<List<@Nullable Object>> shared =
+        funnel.canAddKey(rows) && AggregateSplitter.split(outer, Set.of()).isPresent()
+            ? findSharedIdentifiers(funnel, rows)
+            : null;
+    if (shared == null || shared.size() > KeylessFunnel.MAX_SHARED_COUNT) {
+      return distributeAggregate(
+          outer, funnel.appendOperators(distributeAggregate(funnel.getFunnel(), rows)));
+    }
+    if (shared.isEmpty()) {
+      return distributeAggregate(outer, funnel.appendOperators(funnel.computeOnShards(rows)));
+    }
+    Expression isShared = funnel.matchIdentifiers(shared);
+    List<Stage> partialStages = new ArrayList<>();
+    Relation sharedRows = rows.replacePlan(new PlanNode.Filter(rows.plan(), isShared));
+    Relation otherRows =
+        rows.replacePlan(
+            new PlanNode.Filter(rows.plan(), GroupPredicates.createComplement(isShared)));
+    for (Relation units :
+        List.of(
+            distributeAggregate(funnel.getFunnel(), sharedRows),
+            funnel.computeOnShards(otherRows))) {
+      Relation input = funnel.appendOperators(units);
+      partialStages.addAll(
+          createPartialStages(
+              AggregateSplitter.split(
+                      (PlanNode.Aggregate) outer.withChildren(List.of(input.plan())), Set.of())
+                  .orElseThrow(),
+              input));
+    }
+    AggregateSplit split = AggregateSplitter.split(outer, Set.of()).orElseThrow();
+    topGroups.addAggregate(outer, split, partialStages);
+    return distributeSplit(split, partialStages);
+  }
+
+  private List<List<@Nullable Object>> findSharedIdentifiers(KeylessFunnel funnel, Relation rows) {
+    Relation identifiers = funnel.listIdentifiers(rows);
+    Relation partitions =
+        builder.repartition(
+            builder.createStages(identifiers),
+            IntStream.range(0, identifiers.plan().getOutputTypes().size()).boxed().toList());
+    PlanNode.Sort shared = funnel.selectSharedIdentifiers(partitions.plan());
+    return builder.readRows(distributeSort(shared, partitions.replacePlan(shared.input())));
   }
 
   private List<Stage> createPartialStages(AggregateSplit split, Relation input) {

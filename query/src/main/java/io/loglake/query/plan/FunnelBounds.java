@@ -1,9 +1,10 @@
 package io.loglake.query.plan;
 
 import io.loglake.core.type.DataType;
+import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.aggregate.FunnelDefinition;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
-import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,34 +34,91 @@ final class FunnelBounds {
    */
   private static final int MAX_HOT_KEY_COUNT = 16;
 
+  /** With more undecided groups, their predicate would be too large, and all events are merged. */
+  static final int MAX_UNDECIDED_COUNT = 100_000;
+
+  private final PlanNode.Aggregate aggregate;
+  private final int callIndex;
+
+  /** {@link #aggregate} with only the call at {@link #callIndex}. */
   private final PlanNode.Aggregate funnel;
+
   private final int keyPosition;
   private final int groupCount;
 
-  private FunnelBounds(PlanNode.Aggregate funnel, int keyPosition) {
-    this.funnel = funnel;
+  private FunnelBounds(PlanNode.Aggregate aggregate, int callIndex, int keyPosition) {
+    this.aggregate = aggregate;
+    this.callIndex = callIndex;
+    funnel =
+        new PlanNode.Aggregate(
+            aggregate.input(), aggregate.groupColumns(), List.of(aggregate.calls().get(callIndex)));
     this.keyPosition = keyPosition;
     groupCount = funnel.groupColumns().size();
   }
 
   /**
-   * Returns null unless {@code aggregate} is one plain funnel grouped by one of {@code keyColumns}.
+   * Returns the bounds of the first funnel of {@code aggregate} that has any, or null. A group
+   * column must be one of {@code keyColumns}.
    */
   static @Nullable FunnelBounds tryMatch(PlanNode.Aggregate aggregate, Set<Integer> keyColumns) {
     Set<Integer> keyPositions =
         Relation.findIndexes(aggregate.groupColumns(), keyColumns::contains);
-    boolean isFunnel =
-        aggregate.calls().size() == 1
-            && aggregate.calls().getFirst().function().equals(AggregateCall.FUNNEL_FUNCTION)
-            // The bounds do not hold for modes, which are the second constant.
-            && aggregate.calls().getFirst().constants().size() == 1
-            && aggregate.calls().getFirst().filterColumn() < 0;
     boolean hasPlainGroups =
         aggregate.getOutputTypes().stream()
-            .allMatch(type -> type.isLongBacked() || type.equals(DataType.VARCHAR));
-    return isFunnel && hasPlainGroups && !keyPositions.isEmpty()
-        ? new FunnelBounds(aggregate, Collections.min(keyPositions))
-        : null;
+            .limit(aggregate.groupColumns().size())
+            .allMatch(GroupPredicates::supportsType);
+    // The bounds need a level that more rows never lower. That holds for every mode except strict
+// order, where a row of another stripe can interrupt a chain.
+    return aggregate.calls().stream()
+        .filter(
+            call ->
+                call.function().equals(AggregateCall.FUNNEL_FUNCTION)
+                    && !FunnelDefinition.parseCall(call).readsAllRows())
+        .findFirst()
+        .filter(_ -> hasPlainGroups && !keyPositions.isEmpty())
+        .map(
+            call ->
+                new FunnelBounds(
+                    aggregate, aggregate.calls().indexOf(call), Collections.min(keyPositions)))
+        .orElse(null);
+  }
+
+  List<Integer> listGroupColumns() {
+    return IntStream.range(0, groupCount).boxed().toList();
+  }
+
+  /** Returns the aggregate without this funnel, or null if it has no other call. */
+  PlanNode.@Nullable Aggregate tryCreateSideAggregate() {
+    List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
+    calls.remove(callIndex);
+    return calls.isEmpty()
+        ? null
+        : new PlanNode.Aggregate(aggregate.input(), aggregate.groupColumns(), calls);
+  }
+
+  /** Returns the output of the whole aggregate, from one row a group of each of the two inputs. */
+  PlanNode attachSideResults(PlanNode levels, PlanNode sideRows) {
+    List<DataType> types = aggregate.getOutputTypes();
+    int levelColumn = groupCount + callIndex;
+    List<Expression> sideColumns =
+        new ArrayList<>(Expressions.createReferences(sideRows.getOutputTypes()));
+    sideColumns.add(levelColumn, new Literal(null, types.get(levelColumn)));
+    List<Expression> levelColumns =
+        new ArrayList<>(Expressions.createReferences(levels.getOutputTypes()));
+    List<AggregateCall> calls = new ArrayList<>();
+    for (int column = groupCount; column < types.size(); column++) {
+      if (column != levelColumn) {
+        levelColumns.add(column, new Literal(null, types.get(column)));
+      }
+      calls.add(createCall("any_value", List.of(column), types.get(column)));
+    }
+    return new PlanNode.Aggregate(
+        new PlanNode.UnionAll(
+            List.of(
+                new PlanNode.Project(levels, levelColumns),
+                new PlanNode.Project(sideRows, sideColumns))),
+        listGroupColumns(),
+        calls);
   }
 
   /**
@@ -72,43 +131,70 @@ final class FunnelBounds {
         funnel.groupColumns(),
         List.of(
             level,
-            createCall(AggregateCall.FUNNEL_STEPS_FUNCTION, level.arguments(), DataType.BIGINT)));
+            new AggregateCall(
+                AggregateCall.FUNNEL_STEPS_FUNCTION,
+                level.arguments(),
+                List.of(),
+                false,
+                level.filterColumn(),
+                List.of(),
+                DataType.BIGINT)));
   }
 
   /** Merges the stripes' rows, and appends to each group the number of stripes that have it. */
   PlanNode createMergePlan(PlanNode stripeRows) {
     return new PlanNode.Aggregate(
         stripeRows,
-        IntStream.range(0, groupCount).boxed().toList(),
+        listGroupColumns(),
         List.of(
             createCall("max", List.of(groupCount), funnel.calls().getFirst().type()),
             createCall("bit_or", List.of(groupCount + 1), DataType.BIGINT),
             createCall("count", List.of(), DataType.BIGINT)));
   }
 
-  /** Returns the merged rows whose bounds differ. */
-  List<List<@Nullable Object>> findUndecidedGroups(List<List<@Nullable Object>> mergedRows) {
-    return mergedRows.stream()
-        .filter(
-            row ->
-                getLong(row, groupCount)
-                    < Long.numberOfTrailingZeros(~getLong(row, groupCount + 1)))
-        .toList();
+  /** Returns the merged rows of groups that are in several stripes and have their next step. */
+  PlanNode selectUndecidedGroups(PlanNode merged) {
+    List<Expression> columns = Expressions.createReferences(merged.getOutputTypes());
+    Expression one = new Literal(1L, DataType.BIGINT);
+    List<Long> levels = LongStream.rangeClosed(0, Integer.SIZE).boxed().toList();
+    Expression nextStepBit =
+        Expressions.createLookup(
+            columns.get(groupCount),
+            levels,
+            levels.stream().map(level -> 1L << level).toList(),
+            DataType.BIGINT);
+    Expression nextSteps =
+        FunctionCatalog.createCall("/", List.of(columns.get(groupCount + 1), nextStepBit));
+    PlanNode undecided =
+        new PlanNode.Filter(
+            merged,
+            GroupPredicates.combinePredicates(
+                "and",
+                List.of(
+                    FunctionCatalog.createCall(">", List.of(columns.get(groupCount + 2), one)),
+                    FunctionCatalog.createCall(
+                        "=",
+                        List.of(
+                            FunctionCatalog.createCall(
+                                "%", List.of(nextSteps, new Literal(2L, DataType.BIGINT))),
+                            one)))));
+    return new PlanNode.Sort(undecided, List.of(), 0, MAX_UNDECIDED_COUNT + 1);
+  }
+
+  PlanNode.Aggregate getFunnel() {
+    return funnel;
   }
 
   /** Returns a predicate over {@code columns} that accepts at least the undecided groups. */
   private Expression createPredicate(
-      List<List<@Nullable Object>> mergedRows, List<Integer> columns) {
+      List<List<@Nullable Object>> undecidedRows, List<Integer> columns) {
     Map<Optional<Object>, Long> weightByKey =
-        mergedRows.stream()
+        undecidedRows.stream()
             .collect(
                 Collectors.groupingBy(
                     this::getKey, Collectors.summingLong(row -> getLong(row, groupCount + 2))));
     List<List<List<@Nullable Object>>> groupsByKey =
-        findUndecidedGroups(mergedRows).stream()
-            .collect(Collectors.groupingBy(this::getKey))
-            .entrySet()
-            .stream()
+        undecidedRows.stream().collect(Collectors.groupingBy(this::getKey)).entrySet().stream()
             .sorted(
                 Comparator.comparingLong(entry -> -weightByKey.getOrDefault(entry.getKey(), 0L)))
             .map(Map.Entry::getValue)
@@ -117,7 +203,7 @@ final class FunnelBounds {
     List<Expression> alternatives = new ArrayList<>();
     for (List<List<@Nullable Object>> groups : groupsByKey.subList(0, hotKeyCount)) {
       alternatives.add(
-          combine(
+          GroupPredicates.combinePredicates(
               "and",
               IntStream.range(0, groupCount)
                   .mapToObj(position -> matchValues(groups, position, columns))
@@ -130,19 +216,18 @@ final class FunnelBounds {
               keyPosition,
               columns));
     }
-    return combine("or", alternatives);
+    return GroupPredicates.combinePredicates("or", alternatives);
   }
 
   /** Returns the funnel over the rows of the groups that {@link #createPredicate} accepts. */
-  PlanNode.Aggregate restrictFunnel(List<List<@Nullable Object>> mergedRows) {
+  PlanNode.Aggregate restrictFunnel(List<List<@Nullable Object>> undecidedRows) {
     // The separate conjunct on the key lets the scan skip all other keys.
     Expression predicate =
-        combine(
+        GroupPredicates.combinePredicates(
             "and",
             Stream.of(
-                    matchValues(
-                        findUndecidedGroups(mergedRows), keyPosition, funnel.groupColumns()),
-                    createPredicate(mergedRows, funnel.groupColumns()))
+                    matchValues(undecidedRows, keyPosition, funnel.groupColumns()),
+                    createPredicate(undecidedRows, funnel.groupColumns()))
                 .distinct()
                 .toList());
     return new PlanNode.Aggregate(
@@ -150,49 +235,28 @@ final class FunnelBounds {
   }
 
   /** Returns the funnel's output for the groups that {@link #restrictFunnel} leaves out. */
-  PlanNode selectDecidedGroups(PlanNode merged, List<List<@Nullable Object>> mergedRows) {
+  PlanNode selectDecidedGroups(PlanNode merged, List<List<@Nullable Object>> undecidedRows) {
     PlanNode levels =
         new PlanNode.Project(merged, Expressions.createReferences(funnel.getOutputTypes()));
-    if (findUndecidedGroups(mergedRows).isEmpty()) {
+    if (undecidedRows.isEmpty()) {
       return levels;
     }
-    Expression isRecomputed =
-        new Call(
-            "is_true",
-            List.of(createPredicate(mergedRows, IntStream.range(0, groupCount).boxed().toList())),
-            DataType.BOOLEAN);
-    return new PlanNode.Filter(levels, new Call("not", List.of(isRecomputed), DataType.BOOLEAN));
+    return new PlanNode.Filter(
+        levels,
+        GroupPredicates.createComplement(createPredicate(undecidedRows, listGroupColumns())));
   }
 
   private Expression matchValues(
       List<List<@Nullable Object>> rows, int position, List<Integer> columns) {
-    Expression column =
+    return GroupPredicates.matchValues(
         new Expression.ColumnReference(
-            columns.get(position), funnel.getOutputTypes().get(position));
-    List<Expression> arguments = new ArrayList<>(List.of(column));
-    rows.stream()
-        .map(row -> row.get(position))
-        .filter(Objects::nonNull)
-        .distinct()
-        .forEach(value -> arguments.add(new Literal(value, column.type())));
-    List<Expression> alternatives = new ArrayList<>();
-    if (arguments.size() > 1) {
-      alternatives.add(new Call("in", arguments, DataType.BOOLEAN));
-    }
-    if (rows.stream().anyMatch(row -> row.get(position) == null)) {
-      alternatives.add(new Call("is_null", List.of(column), DataType.BOOLEAN));
-    }
-    return combine("or", alternatives);
+            columns.get(position), funnel.getOutputTypes().get(position)),
+        rows,
+        position);
   }
 
   private Optional<Object> getKey(List<@Nullable Object> row) {
     return Optional.ofNullable(row.get(keyPosition));
-  }
-
-  private static Expression combine(String operator, List<Expression> operands) {
-    return operands.size() == 1
-        ? operands.getFirst()
-        : new Call(operator, operands, DataType.BOOLEAN);
   }
 
   private static long getLong(List<@Nullable Object> row, int position) {

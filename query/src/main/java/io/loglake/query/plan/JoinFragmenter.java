@@ -1,7 +1,10 @@
 package io.loglake.query.plan;
 
+import io.loglake.core.type.DataType;
+import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.PlanNode.Join;
 import io.loglake.engine.plan.PlanNode.JoinType;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -48,6 +51,13 @@ final class JoinFragmenter {
       return createPartitionedJoin(join, leftStages, builder.createStages(matches));
     }
     List<Stage> rightStages = builder.createStages(right);
+    PlanNode inlined =
+        left.placement() instanceof Placement.Shards
+            ? builder.tryInlineJoin(join, left.plan(), () -> rightStages)
+            : null;
+    if (inlined != null) {
+      return left.replacePlan(inlined);
+    }
     return !keepsUnmatchedRight(join)
             && (canBroadcast.test(rightStages) || join.leftKeys().isEmpty())
         ? createBroadcastJoin(join, left, rightStages)
@@ -75,8 +85,23 @@ final class JoinFragmenter {
         join.withChildren(List.of(left.plan(), right.plan())),
         placement,
         left.mergeInputs(right),
-        keepsUnmatchedRight(join) ? null : left.keys(),
+        keepsUnmatchedRight(join) || left.keys() == null
+            ? null
+            : left.keys().stream().map(columns -> addEqualRightColumns(join, columns)).toList(),
         needsWholeKeys || left.needsWholeKeys());
+  }
+
+  private static Set<Integer> addEqualRightColumns(Join join, Set<Integer> leftColumns) {
+    Set<Integer> columns = new HashSet<>(leftColumns);
+    List<DataType> types = join.getOutputTypes();
+    for (int index = 0; index < join.leftKeys().size() && join.type() == JoinType.INNER; index++) {
+      int leftKey = join.leftKeys().get(index);
+      int rightKey = join.left().getOutputTypes().size() + join.rightKeys().get(index);
+      if (leftColumns.contains(leftKey) && types.get(leftKey).equals(types.get(rightKey))) {
+        columns.add(rightKey);
+      }
+    }
+    return columns;
   }
 
   private static boolean joinsOnKeys(Join join, Relation left, Relation right) {

@@ -21,9 +21,6 @@ public sealed interface Placement {
    */
   record TopGroups(List<RankedStage> sources, int sortColumn, long limit) implements Placement {}
 
-  /** A stage and the measure in its output rows. */
-  record RankedStage(Stage stage, Ranking ranking) {}
-
   /** Once per hash partition of its inputs. Their size decides the partition count at run time. */
   record HashPartitions() implements Placement {}
 

@@ -1,5 +1,6 @@
 package io.loglake.query.plan;
 
+import io.loglake.engine.plan.PlanNode;
 import java.util.Map;
 
 /**
@@ -16,6 +17,12 @@ public final class Stage {
     this.fragment = fragment;
     this.placement = placement;
     this.inputs = Map.copyOf(inputs);
+  }
+
+  /** Returns another stage whose {@code plan} has the same inputs and output types. */
+  Stage replacePlan(PlanNode plan) {
+    return new Stage(
+        new Fragment(plan, fragment.combinePlan(), fragment.rowLimit()), placement, inputs);
   }
 
   public Fragment getFragment() {

@@ -2,19 +2,27 @@ package io.loglake.query.plan;
 
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.AggregateSplit;
-import io.loglake.engine.AggregateSplitter;
+import io.loglake.engine.plan.JoinInliner;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.query.plan.Placement.Selection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Closes relations into stages and opens relations over their outputs. */
 final class StageBuilder {
+  /** Each task decodes the rows of an inlined join, and hashes them once per expression. */
+  static final int MAX_INLINED_ROW_COUNT = 65_536;
+
+  private static final long MAX_INLINED_BYTES = 4 << 20;
+
   private final StageEvaluator evaluator;
   private final Predicate<Placement.Shards> hasStripes;
   private int nextInputId;
@@ -39,79 +47,41 @@ final class StageBuilder {
         || !hasStripes.test(select(shards, Selection.ONLY_STRIPES))) {
       return List.of(new Stage(fragment, relation.placement(), relation.inputs()));
     }
-    PlanNode.Aggregate aggregate = findLowestAggregate(fragment.plan());
-    if (aggregate == null
-        || !relation.inputs().isEmpty()
-        || AggregateSplitter.split(aggregate, Set.of()).isEmpty()) {
-      return List.of(
-          new Stage(fragment, select(shards, Selection.WHOLE_BUCKETS), relation.inputs()));
-    }
-    // The result that is merged from the stripes replaces the aggregate in the fragment.
-    Placement.Shards stripes = select(shards, Selection.ONLY_STRIPES);
-    FunnelBounds bounds =
-        FunnelBounds.tryMatch(
-            aggregate, findKeyColumns(aggregate.input(), shards.table().getDefinition().schema()));
-    Stage wholeKeys = new Stage(fragment, select(shards, Selection.WITHOUT_STRIPES), Map.of());
-    // Planning waits for the bounds. Only an output without a combine step could be streamed later.
-    if (bounds != null && fragment.combinePlan() != null) {
-      evaluator.startStage(wholeKeys);
-    }
-    Relation merged =
-        bounds == null
-            ? mergeStripes(aggregate, stripes, aggregate.equals(fragment.plan()))
-            : mergeFunnels(bounds, stripes);
-    return List.of(
-        wholeKeys,
-        new Stage(
-            Fragment.of(replaceNode(fragment.plan(), aggregate, merged.plan())),
-            merged.placement(),
-            merged.inputs()));
+    Stage wholeKeys =
+        new Stage(fragment, select(shards, Selection.WITHOUT_STRIPES), relation.inputs());
+    // Only an output without a combine step could be streamed later, so any other may start early.
+    Runnable startWholeKeys =
+        fragment.combinePlan() == null ? () -> {} : () -> evaluator.startStage(wholeKeys);
+    List<Stage> hotKeys =
+        new StripeStages(this, evaluator, select(shards, Selection.ONLY_STRIPES), relation.inputs())
+            .tryCreateStages(fragment, startWholeKeys);
+    return hotKeys != null
+        ? Stream.concat(Stream.of(wholeKeys), hotKeys.stream()).toList()
+        : List.of(new Stage(fragment, select(shards, Selection.WHOLE_BUCKETS), relation.inputs()));
   }
 
   /**
-   * {@code canPartition} allows merging per hash partition of the groups, if no operator above
-   * needs whole keys.
+   * Returns {@code join} as operators over {@code left} alone, or null. May run the right side's
+   * stages.
    */
-  private Relation mergeStripes(
-      PlanNode.Aggregate aggregate, Placement.Shards stripes, boolean canPartition) {
-    AggregateSplit split = splitForStripes(aggregate, stripes);
-    Relation partialRows =
-        repartition(
-            List.of(new Stage(createPartialFragment(split), stripes, Map.of())),
-            split.getGroupColumns().subList(0, canPartition ? aggregate.groupColumns().size() : 0));
-    return partialRows.replacePlan(split.createFinish(split.createCombine(partialRows.plan())));
-  }
-
-  /** Splits an aggregate over a scan of {@code shards}, whose stripes have few keys each. */
-  static AggregateSplit splitForStripes(PlanNode.Aggregate aggregate, Placement.Shards shards) {
-    return AggregateSplitter.split(
-            aggregate,
-            Set.of(),
-            findKeyColumns(aggregate.input(), shards.table().getDefinition().schema()))
-        .orElseThrow();
-  }
-
-  private Relation mergeFunnels(FunnelBounds bounds, Placement.Shards stripes) {
-    Relation stripeRows =
-        gather(List.of(new Stage(Fragment.of(bounds.createStripePlan()), stripes, Map.of())));
-    List<Stage> mergeStages =
-        createStages(stripeRows.replacePlan(bounds.createMergePlan(stripeRows.plan())));
-    Relation merged = gather(mergeStages);
-    List<List<@Nullable Object>> rows =
-        evaluator.readRows(mergeStages.getFirst()).orElse(List.of()).stream()
-            .flatMap(batch -> Vectors.toRows(merged.plan().getOutputTypes(), batch).stream())
-            .toList();
-    Relation decided = merged.replacePlan(bounds.selectDecidedGroups(merged.plan(), rows));
-    if (bounds.findUndecidedGroups(rows).isEmpty()) {
-      return decided;
+  @Nullable PlanNode tryInlineJoin(
+      PlanNode.Join join, PlanNode left, Supplier<@Nullable List<Stage>> rightStages) {
+    List<Stage> stages = JoinInliner.isCandidate(join) ? rightStages.get() : null;
+    if (stages == null || evaluator.measureBytes(stages) > MAX_INLINED_BYTES) {
+      return null;
     }
-    Relation recomputed = mergeStripes(bounds.restrictFunnel(rows), stripes, false);
-    return new Relation(
-        new PlanNode.UnionAll(List.of(decided.plan(), recomputed.plan())),
-        decided.placement(),
-        decided.mergeInputs(recomputed),
-        null,
-        false);
+    return evaluator
+        .readRows(createStages(gather(stages)).getFirst())
+        .filter(rows -> rows.stream().mapToLong(Batch::rowCount).sum() <= MAX_INLINED_ROW_COUNT)
+        .map(rows -> JoinInliner.tryInline(join, left, rows))
+        .orElse(null);
+  }
+
+  /** Runs {@code relation} and returns its rows, or none in a dry run. */
+  List<List<@Nullable Object>> readRows(Relation relation) {
+    return evaluator.readRows(createStages(gather(relation)).getFirst()).orElse(List.of()).stream()
+        .flatMap(batch -> Vectors.toRows(relation.plan().getOutputTypes(), batch).stream())
+        .toList();
   }
 
   static Fragment createPartialFragment(AggregateSplit split) {
@@ -159,32 +129,5 @@ final class StageBuilder {
 
   private static Placement.Shards select(Placement.Shards shards, Selection selection) {
     return new Placement.Shards(shards.table(), shards.buckets(), shards.times(), selection);
-  }
-
-  /**
-   * Returns the aggregate that reads a filtered and projected scan, in a chain of single-input
-   * operators.
-   */
-  private static PlanNode.@Nullable Aggregate findLowestAggregate(PlanNode node) {
-    if (node instanceof PlanNode.Aggregate aggregate && isRowWiseScan(aggregate.input())) {
-      return aggregate;
-    }
-    return node.getChildren().size() == 1
-        ? findLowestAggregate(node.getChildren().getFirst())
-        : null;
-  }
-
-  private static boolean isRowWiseScan(PlanNode node) {
-    return node instanceof PlanNode.TableScan
-        || ((node instanceof PlanNode.Filter || node instanceof PlanNode.Project)
-            && isRowWiseScan(node.getChildren().getFirst()));
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Replaces one instance.
-  private static PlanNode replaceNode(PlanNode node, PlanNode target, PlanNode replacement) {
-    return node == target
-        ? replacement
-        : node.withChildren(
-            List.of(replaceNode(node.getChildren().getFirst(), target, replacement)));
   }
 }

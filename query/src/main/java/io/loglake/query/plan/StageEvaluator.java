@@ -18,6 +18,11 @@ public interface StageEvaluator {
         }
 
         @Override
+        public long measureBytes(List<Stage> stages) {
+          return 0;
+        }
+
+        @Override
         public Optional<List<Batch>> readRows(Stage stage) {
           return Optional.empty();
         }
@@ -28,6 +33,9 @@ public interface StageEvaluator {
 
   /** Returns whether the output of {@code stages} is small enough to send to every worker. */
   boolean canBroadcast(List<Stage> stages);
+
+  /** Returns the size of the output of {@code stages}. */
+  long measureBytes(List<Stage> stages);
 
   /** Returns the output of a stage that is placed on the coordinator, or empty in a dry run. */
   Optional<List<Batch>> readRows(Stage stage);

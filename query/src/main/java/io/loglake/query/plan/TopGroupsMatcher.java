@@ -1,17 +1,14 @@
 package io.loglake.query.plan;
 
-import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.engine.AggregateSplit;
 import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
-import io.loglake.engine.plan.SortKey;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes a descending top-N by a count or sum of a two-phase aggregation. */
@@ -22,13 +19,21 @@ final class TopGroupsMatcher {
 
   private record Phases(AggregateSplit split, List<Stage> partialStages) {}
 
+  /** Returns whether a task has one partial row of a fixed size for a group. */
+  static boolean hasSmallPartialRows(AggregateSplit split) {
+    return split.isFinishRowWise()
+        && split.getPartial().getOutputTypes().stream()
+            .noneMatch(type -> type.kind() == TypeKind.BINARY || type.kind() == TypeKind.ARRAY);
+  }
+
+  static boolean keepsFewRows(PlanNode.Sort sort) {
+    return sort.limit() > 0 && sort.limit() <= MAX_TOP_GROUP_COUNT - sort.offset();
+  }
+
   /** Records that {@code partialStages} compute the partial rows of {@code aggregate}. */
   void addAggregate(PlanNode.Aggregate aggregate, AggregateSplit split, List<Stage> partialStages) {
     // The partial rows of the candidates meet on the coordinator, so each must be one small row.
-    if (!aggregate.groupColumns().isEmpty()
-        && split.isFinishRowWise()
-        && split.getPartial().getOutputTypes().stream()
-            .noneMatch(type -> type.kind() == TypeKind.BINARY || type.kind() == TypeKind.ARRAY)) {
+    if (!aggregate.groupColumns().isEmpty() && hasSmallPartialRows(split)) {
       phasesByAggregate.put(aggregate, new Phases(split, partialStages));
     }
   }
@@ -37,58 +42,67 @@ final class TopGroupsMatcher {
    * Returns null unless {@code sort} reads a recorded aggregate through filters and projections.
    */
   Placement.@Nullable TopGroups tryMatch(PlanNode.Sort sort) {
-    if (sort.keys().isEmpty()
-        || !sort.keys().getFirst().descending()
-        || sort.limit() <= 0
-        || sort.limit() > MAX_TOP_GROUP_COUNT - sort.offset()) {
+    if (sort.keys().isEmpty() || !sort.keys().getFirst().descending() || !keepsFewRows(sort)) {
       return null;
     }
     PlanNode node = sort.input();
-    int column = sort.keys().getFirst().column();
+    Expression key =
+        Expressions.createReferences(node.getOutputTypes()).get(sort.keys().getFirst().column());
+    boolean hasFilter = false;
     while (node instanceof PlanNode.Filter || node instanceof PlanNode.Project) {
+      hasFilter |= node instanceof PlanNode.Filter;
       if (node instanceof PlanNode.Project project) {
-        if (!(project.expressions().get(column) instanceof Expression.ColumnReference reference)) {
-          return null;
-        }
-        column = reference.index();
+        key = Expressions.replaceColumns(key, column -> project.expressions().get(column.index()));
       }
       node = node.getChildren().getFirst();
     }
-    Phases phases = phasesByAggregate.get(node);
-    AggregateSplit.Measure measure =
-        phases == null ? null : phases.split.findMeasure(column).orElse(null);
-    return phases == null || measure == null ? null : createPlacement(sort, phases, measure);
+    return phasesByAggregate.get(node) instanceof Phases phases
+            && RankedCall.tryMatch(
+                    key, sort.keys().getFirst().nullsFirst(), (PlanNode.Aggregate) node)
+                instanceof RankedCall call
+        ? createPlacement(
+            sort, phases, call, !hasFilter && key instanceof Expression.ColumnReference)
+        : null;
+  }
+
+  /** The stripes of hot buckets send the partial rows of the lowest aggregate. */
+  private static boolean hasAggregate(PlanNode node) {
+    return node instanceof PlanNode.Aggregate
+        || (!node.getChildren().isEmpty() && hasAggregate(node.getChildren().getFirst()));
   }
 
   private static Placement.@Nullable TopGroups createPlacement(
-      PlanNode.Sort sort, Phases phases, AggregateSplit.Measure measure) {
+      PlanNode.Sort sort, Phases phases, RankedCall call, boolean isPlainOrder) {
     PlanNode.Aggregate partial = (PlanNode.Aggregate) phases.split.getPartial();
-    List<DataType> keyTypes =
-        List.copyOf(partial.getOutputTypes().subList(0, partial.groupColumns().size()));
-    SortKey key = sort.keys().getFirst();
-    boolean isNullGreatest =
-        key.nullsFirst()
-            && partial.calls().get(measure.column() - keyTypes.size()).function().equals("sum");
-    Function<AggregateSplit.Measure, Ranking> createRanking =
-        stageMeasure ->
-            new Ranking(
-                keyTypes, stageMeasure, isNullGreatest, (int) (sort.offset() + sort.limit()));
-    List<Placement.RankedStage> sources = new ArrayList<>();
+    Ranking ranking =
+        new Ranking(
+                List.copyOf(partial.getOutputTypes().subList(0, partial.groupColumns().size())),
+                new AggregateSplit.Measure(call.column(), false),
+                call.isNullGreatest(),
+                call.filteredCountColumn(),
+                (int) (sort.offset() + sort.limit()))
+            .tryMapToPartialRows(phases.split);
+    if (ranking == null) {
+      return null;
+    }
+    List<RankedStage> sources = new ArrayList<>();
     for (Stage stage : phases.partialStages) {
-      if (!sources.isEmpty() && stage.getPlacement() instanceof Placement.HashPartitions) {
+      if (!sources.isEmpty()
+          && stage.getPlacement() instanceof Placement.HashPartitions
+          && !hasAggregate(partial.input())) {
         // This stage merges the stripes of hot buckets, whose own rows are ranked instead.
         Stage stripes = stage.getInputs().values().iterator().next().producers().getFirst();
-        Optional<AggregateSplit.Measure> stripeMeasure =
-            StageBuilder.splitForStripes(partial, (Placement.Shards) stripes.getPlacement())
-                .findMeasure(measure.column());
-        if (stripeMeasure.isEmpty()) {
+        Ranking stripeRanking =
+            ranking.tryMapToPartialRows(
+                StripeStages.splitForStripes(partial, (Placement.Shards) stripes.getPlacement()));
+        if (stripeRanking == null) {
           return null;
         }
-        sources.add(new Placement.RankedStage(stripes, createRanking.apply(stripeMeasure.get())));
+        sources.add(new RankedStage(stripes, stripeRanking, isPlainOrder));
       } else {
-        sources.add(new Placement.RankedStage(stage, createRanking.apply(measure)));
+        sources.add(new RankedStage(stage, ranking, isPlainOrder));
       }
     }
-    return new Placement.TopGroups(sources, key.column(), sort.limit());
+    return new Placement.TopGroups(sources, sort.keys().getFirst().column(), sort.limit());
   }
 }

@@ -1,9 +1,14 @@
 package io.loglake.query.worker;
 
+import com.google.common.collect.Maps;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,28 +17,33 @@ import org.jspecify.annotations.Nullable;
  */
 final class CpuScheduler {
   private static final int MAX_IO_WAITERS_PER_CORE = 16;
+  private static final Comparator<Ticket> ORDER =
+      Comparator.comparingLong(ticket -> ticket.priority.deadlineNanos());
 
   private final int coreCount;
   private final long maxSuspendedBytes;
   private final Executor threads;
-  private final Comparator<Ticket> order = Comparator.comparingLong(Ticket::deadlineNanos);
-  private final PriorityQueue<Ticket> newDrivers = new PriorityQueue<>(order);
-  private final PriorityQueue<Ticket> suspendedDrivers = new PriorityQueue<>(order);
+  private final Supplier<List<Priority.Level>> levelOrder;
+  private final Map<Priority.Level, Queues> queuesByLevel =
+      Maps.toMap(List.of(Priority.Level.values()), _ -> new Queues());
   private int runningCount;
   private int ioWaiterCount;
   private long suspendedBytes;
 
-  /** {@code maxSuspendedBytes} bounds the batches that drivers hold while they have no core. */
-  CpuScheduler(int coreCount, long maxSuspendedBytes, Executor threads) {
-    this.maxSuspendedBytes = maxSuspendedBytes;
+/**
+ * @param maxSuspendedBytes bounds the batches that drivers hold while they have no core
+ * @param levelOrder a free core goes to the first of these levels that has a driver
+ */
+CpuScheduler(int coreCount, long maxSuspendedBytes, Executor threads, Supplier<List<Priority.Level>> levelOrder) {
+this.maxSuspendedBytes = maxSuspendedBytes; this.levelOrder = levelOrder;
     this.coreCount = coreCount;
     this.threads = threads;
   }
 
   /** Runs {@code driver} once a core is free. The driver must hold its core when it returns. */
-  void submit(long deadlineNanos, Runnable driver) {
+  void submit(Priority priority, Runnable driver) {
     synchronized (this) {
-      newDrivers.add(new Ticket(deadlineNanos, driver, true));
+      getQueues(priority.level()).newDrivers.add(new Ticket(priority, driver, true));
     }
     dispatch(pollTicket(0, 0));
   }
@@ -44,10 +54,12 @@ final class CpuScheduler {
   }
 
   /** Blocks until the caller has a core again. */
-  void acquireCore(long deadlineNanos, boolean waitedForIo) {
+  void acquireCore(Priority priority, boolean waitedForIo) {
     Semaphore granted = new Semaphore(0);
     synchronized (this) {
-      suspendedDrivers.add(new Ticket(deadlineNanos, granted::release, false));
+      getQueues(priority.level())
+          .suspendedDrivers
+          .add(new Ticket(priority, granted::release, false));
     }
     dispatch(pollTicket(0, waitedForIo ? -1 : 0));
     granted.acquireUninterruptibly();
@@ -77,9 +89,17 @@ final class CpuScheduler {
     dispatch(pollTicket(0, 0));
   }
 
-  synchronized boolean hasEarlierDeadline(long deadlineNanos) {
+  
+  /** Returns whether a queued driver should replace a running one of {@code priority}. */
+  synchronized boolean shouldPreempt(Priority priority) {
     Ticket next = selectQueue().peek();
-    return next != null && next.deadlineNanos < deadlineNanos;
+    if (next == null) {
+      return false;
+    }
+    List<Priority.Level> order = levelOrder.get();
+    return next.priority.level() == priority.level()
+        ? next.priority.deadlineNanos() < priority.deadlineNanos()
+        : order.indexOf(next.priority.level()) < order.indexOf(priority.level());
   }
 
   private synchronized @Nullable Ticket pollTicket(int releasedCoreCount, int addedIoWaiterCount) {
@@ -92,16 +112,18 @@ final class CpuScheduler {
     return ticket;
   }
 
+  private Queues getQueues(Priority.Level level) {
+    return Objects.requireNonNull(queuesByLevel.get(level));
+  }
+
   private PriorityQueue<Ticket> selectQueue() {
-    boolean canStart =
-        !newDrivers.isEmpty()
-            && ioWaiterCount < MAX_IO_WAITERS_PER_CORE * coreCount
-            && suspendedBytes <= maxSuspendedBytes;
-    return canStart
-            && (suspendedDrivers.isEmpty()
-                || order.compare(newDrivers.element(), suspendedDrivers.element()) < 0)
-        ? newDrivers
-        : suspendedDrivers;
+    for (Priority.Level level : levelOrder.get()) {
+      PriorityQueue<Ticket> queue = getQueues(level).selectEarliest();
+      if (!queue.isEmpty()) {
+        return queue;
+      }
+    }
+    return getQueues(Priority.Level.REGULAR).suspendedDrivers;
   }
 
   private void dispatch(@Nullable Ticket ticket) {
@@ -122,5 +144,20 @@ final class CpuScheduler {
     dispatch(ticket);
   }
 
-  private record Ticket(long deadlineNanos, Runnable action, boolean needsThread) {}
+  private final class Queues {
+    private final PriorityQueue<Ticket> newDrivers = new PriorityQueue<>(ORDER);
+    private final PriorityQueue<Ticket> suspendedDrivers = new PriorityQueue<>(ORDER);
+
+    PriorityQueue<Ticket> selectEarliest() {
+      boolean canStart =
+          !newDrivers.isEmpty() && ioWaiterCount < MAX_IO_WAITERS_PER_CORE * coreCount && suspendedBytes <= maxSuspendedBytes;
+      return canStart
+              && (suspendedDrivers.isEmpty()
+                  || ORDER.compare(newDrivers.element(), suspendedDrivers.element()) < 0)
+          ? newDrivers
+          : suspendedDrivers;
+    }
+  }
+
+  private record Ticket(Priority priority, Runnable action, boolean needsThread) {}
 }

@@ -1,13 +1,15 @@
 package io.loglake.query.worker;
 
 import io.loglake.engine.QueryContext;
+import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.memory.Spiller;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The context of a task for one thread at a time. It measures CPU time and yields to the scheduler.
@@ -15,13 +17,24 @@ import java.util.function.Supplier;
 final class DriverContext implements QueryContext {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+  /**
+   * In a pass, elapsed time depends on how often the node reloads its shards, and an underloaded
+   * node does so most often. So a step counts as busy for this multiple of its own CPU time.
+   */
+  private static final int PASS_BUSY_FACTOR = 2;
+
+  /**
+   * A step that leaves its pass may delay its task by a cycle, which short steps do not justify.
+   */
+  private static final long MAX_PASS_BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final QueryAccount account;
   private final SchedulingPolicy.TaskSchedule schedule;
   private final CpuScheduler scheduler;
   private final long operatorShareBytes;
 
   private volatile Thread thread = Thread.currentThread();
-  private OptionalLong passDeadlineNanos = OptionalLong.empty();
+  private ShardQueue.@Nullable PassMembership passMembership;
   private long sliceStartNanos;
   private long sliceStartCpuNanos;
   private long busyNanos;
@@ -29,6 +42,9 @@ final class DriverContext implements QueryContext {
 
   /** The size of the batches that prevented the latest yield, or 0. */
   private long refusedBytes;
+
+  /** The CPU time since the last slice that was spent for all members of a pass. */
+  private long sharedCpuNanos;
 
   DriverContext(
       QueryAccount account, SchedulingPolicy.TaskSchedule schedule, long operatorShareBytes) {
@@ -39,9 +55,10 @@ final class DriverContext implements QueryContext {
   }
 
   /** Binds this context to the calling thread, with the deadline of a {@link ShardPass}, if any. */
-  void startStep(OptionalLong deadlineNanos) {
+  void startStep(ShardQueue.@Nullable PassMembership membership) {
     thread = Thread.currentThread();
-    passDeadlineNanos = deadlineNanos;
+    passMembership = membership;
+    busyNanos += membership == null ? 0 : PASS_BUSY_FACTOR * membership.missNanos();
     sliceStartNanos = System.nanoTime();
     sliceStartCpuNanos = THREADS.getCurrentThreadCpuTime();
   }
@@ -54,11 +71,12 @@ final class DriverContext implements QueryContext {
             || System.nanoTime() - sliceStartNanos > SchedulingPolicy.TIME_SLICE_NANOS)) {
       refusedBytes = 0;
       finishSlice();
-      if (schedule.isLong()) {
-        // A long task starts with its pass, but must not hold up the other members.
-        passDeadlineNanos = OptionalLong.empty();
+      if (schedule.getPriority().level() == Priority.Level.LONG
+          && (isCostly() || busyNanos > MAX_PASS_BUSY_NANOS)) {
+        // An expensive task starts with its pass, but must not hold up the other members.
+        leavePass();
       }
-      if (scheduler.hasEarlierDeadline(getDeadlineNanos())) {
+      if (scheduler.shouldPreempt(getPriority())) {
         long bytes = batchBytes.get();
         if (scheduler.tryAddSuspendedBytes(bytes)) {
           suspend(false, bytes, () -> true);
@@ -91,6 +109,23 @@ final class DriverContext implements QueryContext {
   }
 
   @Override
+  public boolean isCostly() {
+    return schedule.isCostly();
+  }
+
+  @Override
+  public void recordIndexBuild(long cpuNanos) {
+    if (passMembership != null && thread.equals(Thread.currentThread())) {
+      sharedCpuNanos += cpuNanos;
+    }
+  }
+
+  @Override
+  public Object getTaskIdentity() {
+    return account;
+  }
+
+  @Override
   public Spiller getSpiller() {
     return account;
   }
@@ -115,6 +150,8 @@ final class DriverContext implements QueryContext {
   /** Waits until the consumer of the task's output has made room. */
   void awaitConsumer(CompletableFuture<Boolean> hasRoom) {
     if (!hasRoom.isDone()) {
+      leavePass();
+      schedule.leaveBacklog();
       finishSlice();
       // The full output buffer is reserved, and a stalled client must not delay other drivers.
       suspend(false, 0, () -> account.await(hasRoom));
@@ -133,14 +170,26 @@ final class DriverContext implements QueryContext {
     long nowNanos = System.nanoTime();
     long cpuNanos = THREADS.getCurrentThreadCpuTime();
     account.addCount(Counter.CPU_NANOS, cpuNanos - sliceStartCpuNanos);
-    schedule.chargeCpu(cpuNanos - sliceStartCpuNanos);
-    busyNanos += nowNanos - sliceStartNanos;
+    long ownCpuNanos = cpuNanos - sliceStartCpuNanos - sharedCpuNanos;
+    sharedCpuNanos = 0;
+    schedule.chargeSlice(ownCpuNanos, nowNanos - sliceStartNanos);
+    busyNanos +=
+        passMembership == null ? nowNanos - sliceStartNanos : PASS_BUSY_FACTOR * ownCpuNanos;
     sliceStartNanos = nowNanos;
     sliceStartCpuNanos = cpuNanos;
   }
 
-  private long getDeadlineNanos() {
-    return passDeadlineNanos.orElse(schedule.getDeadlineNanos());
+  private void leavePass() {
+    if (passMembership != null) {
+      passMembership.detachAction().run();
+      passMembership = null;
+    }
+  }
+
+  private Priority getPriority() {
+    return passMembership != null
+        ? new Priority(Priority.Level.REGULAR, passMembership.deadlineNanos())
+        : schedule.getPriority();
   }
 
   private <T> T suspend(boolean waitsForIo, long suspendedBytes, Supplier<T> wait) {
@@ -148,8 +197,8 @@ final class DriverContext implements QueryContext {
     try {
       return wait.get();
     } finally {
-      scheduler.acquireCore(getDeadlineNanos(), waitsForIo);
-      scheduler.removeSuspendedBytes(suspendedBytes);
+      scheduler.acquireCore(getPriority(), waitsForIo);
+scheduler.removeSuspendedBytes(suspendedBytes);
       sliceStartNanos = System.nanoTime();
     }
   }

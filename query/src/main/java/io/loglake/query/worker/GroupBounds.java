@@ -5,20 +5,19 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DoubleVector;
-import io.loglake.core.vector.LongVector;
-import io.loglake.core.vector.ObjectVector;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.hash.GroupTable;
+import io.loglake.engine.hash.Hashes;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.value.Numbers;
 import io.loglake.query.plan.Ranking;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Upper bounds of the measure of every group in some partial rows. A listed group's bound is {@code
@@ -27,55 +26,124 @@ import java.util.stream.IntStream;
  * rounding error is tiny.
  *
  * @param groups the key columns of the listed groups, then their excess as a DOUBLE column
+ * @param lacksRows whether a task has kept only the bounds of some rows, so that exact results need
+ *     another scan
  */
-public record GroupBounds(Batch groups, double threshold) {
+public record GroupBounds(Batch groups, double threshold, boolean lacksRows) {
   /** The groups from which the range of an integer key is estimated. */
   private static final int MIN_INDEXED_GROUP_COUNT = 1 << 14;
 
+  /** The counters of {@link #trySummarizeHeavyRows} stay within the CPU cache. */
+  private static final int MAX_COUNTER_COUNT = 1 << 16;
+
   private static final int MIN_FLAT_ROW_COUNT = 1 << 18;
 
-  /** Bounds the groups of {@code rows}, and lists at most {@link Ranking#getBoundCount} of them. */
-  public static GroupBounds summarizeRows(List<Batch> rows, Ranking ranking, QueryContext context) {
+  /** Bounds the groups of {@code rows}, and lists at most {@code boundCount} of them. */
+  public static GroupBounds summarizeRows(
+      List<Batch> rows, Ranking ranking, int boundCount, QueryContext context) {
     try (MemoryAccount memory = new MemoryAccount(context)) {
-      GroupTable table = new GroupTable(ranking.keyTypes(), memory);
-      if (hasFlatMeasure(rows, ranking, memory)) {
-        return createUnbounded(ranking);
+      GroupBounds bounds = trySummarizeHeavyRows(rows, ranking, boundCount, memory);
+      if (bounds != null) {
+        return bounds;
       }
-      double[] sums = new double[0];
-      boolean[] hasValues = new boolean[0];
-      table.reserveSlots(Ints.saturatedCast(rows.stream().mapToLong(Batch::rowCount).sum()));
-      boolean isIndexRequested = false;
-      for (Batch batch : rows) {
-        int[] groups = table.insertRows(selectKeys(batch, ranking.keyTypes().size()));
-        if (!isIndexRequested && table.getGroupCount() > MIN_INDEXED_GROUP_COUNT) {
-          isIndexRequested = true;
-          table.prepareDirectIndex(Protocol.computeSizeBytes(rows));
-        }
-        sums = memory.grow(sums, table.getGroupCount());
-        hasValues = memory.grow(hasValues, table.getGroupCount());
-        ColumnVector values = batch.getColumn(ranking.measure().column());
-        for (int row = 0; row < batch.rowCount(); row++) {
-          if (!values.isNull(row)) {
-            double value = ranking.measure().countsValues() ? 1 : getValue(values, row);
-            sums[groups[row]] +=
-                Double.isNaN(value) ? Double.POSITIVE_INFINITY : Math.max(0, value);
-            hasValues[groups[row]] = true;
-          }
-        }
-      }
-      for (int group = 0; ranking.isNullGreatest() && group < table.getGroupCount(); group++) {
-        sums[group] = hasValues[group] ? sums[group] : Double.POSITIVE_INFINITY;
-      }
-      return listLargest(table, sums, 0, ranking.getBoundCount());
+      return hasFlatMeasure(rows, ranking, boundCount, memory)
+          ? createUniform(ranking, Double.POSITIVE_INFINITY)
+          : sumGroups(rows, ranking, boundCount, memory);
     }
   }
 
-  /** Returns bounds that exclude no group. */
-  static GroupBounds createUnbounded(Ranking ranking) {
+  /**
+   * Returns the result of {@link #sumGroups} without a hash table of all groups, or null. The sum
+   * of all groups that hash to one counter bounds each of them, so only the rows of the largest
+   * counters are grouped.
+   */
+  private static @Nullable GroupBounds trySummarizeHeavyRows(
+      List<Batch> rows, Ranking ranking, int boundCount, MemoryAccount memory) {
+    long counterCount =
+        Math.min(
+            MAX_COUNTER_COUNT,
+            Long.highestOneBit(rows.stream().mapToLong(Batch::rowCount).sum() / 2));
+    int heavyCount = 2 * boundCount;
+    if (counterCount < 8L * heavyCount || ranking.isNullGreatest()) {
+      return null;
+    }
+    double[] sums = memory.grow(new double[0], counterCount);
+    List<int[]> countersByBatch = new ArrayList<>();
+    for (Batch batch : rows) {
+      countersByBatch.add(addToCounters(batch, ranking, sums, memory));
+    }
+    double cutoff = findCutoff(sums, sums.length, heavyCount);
+    List<Batch> heavyRows = new ArrayList<>();
+    for (int[] counters : countersByBatch) {
+      int count = 0;
+      for (int row = 0; row < counters.length; row++) {
+        if (sums[counters[row]] > cutoff) {
+          counters[count++] = row;
+        }
+      }
+      heavyRows.add(rows.get(heavyRows.size()).gather(counters, count));
+    }
+    GroupBounds bounds = sumGroups(heavyRows, ranking, boundCount, memory);
+    return bounds.threshold >= cutoff ? bounds : null;
+  }
+
+  /** Returns the counter of each row. */
+  private static int[] addToCounters(
+      Batch batch, Ranking ranking, double[] sums, MemoryAccount memory) {
+    long[] hashes =
+        Hashes.hashRows(batch, IntStream.range(0, ranking.keyTypes().size()).boxed().toList());
+    int[] counters = memory.grow(new int[0], hashes.length);
+    ColumnVector values = batch.getColumn(ranking.measure().column());
+    for (int row = 0; row < counters.length; row++) {
+      counters[row] = (int) (hashes[row] >>> 32) & (sums.length - 1);
+      sums[counters[row]] += values.isNull(row) ? 0 : getBound(values, row, ranking);
+    }
+    return counters;
+  }
+
+  /** Returns what a row whose measure is not NULL adds to the bound of its group. */
+  private static double getBound(ColumnVector values, int row, Ranking ranking) {
+    return ranking.measure().countsValues() ? 1 : Numbers.getUpperBound(values, row);
+  }
+
+  private static GroupBounds sumGroups(
+      List<Batch> rows, Ranking ranking, int boundCount, MemoryAccount memory) {
+    GroupTable table = new GroupTable(ranking.keyTypes(), memory);
+    double[] sums = new double[0];
+    boolean[] hasValues = new boolean[0];
+    table.reserveSlots(Ints.saturatedCast(rows.stream().mapToLong(Batch::rowCount).sum()));
+    boolean isIndexRequested = false;
+    for (Batch batch : rows) {
+      int[] groups = table.insertRows(selectKeys(batch, ranking.keyTypes().size()));
+      if (!isIndexRequested && table.getGroupCount() > MIN_INDEXED_GROUP_COUNT) {
+        isIndexRequested = true;
+        table.prepareDirectIndex(Protocol.computeSizeBytes(rows));
+      }
+      sums = memory.grow(sums, table.getGroupCount());
+      hasValues = memory.grow(hasValues, table.getGroupCount());
+      ColumnVector values = batch.getColumn(ranking.measure().column());
+      for (int row = 0; row < batch.rowCount(); row++) {
+        if (!values.isNull(row)) {
+          sums[groups[row]] += getBound(values, row, ranking);
+          hasValues[groups[row]] = true;
+        } else if (ranking.filteredCountColumn() instanceof Integer column) {
+          ColumnVector counts = batch.getColumn(column);
+          hasValues[groups[row]] |= !counts.isNull(row) && Numbers.getUpperBound(counts, row) == 0;
+        }
+      }
+    }
+    for (int group = 0; ranking.isNullGreatest() && group < table.getGroupCount(); group++) {
+      sums[group] = hasValues[group] ? sums[group] : Double.POSITIVE_INFINITY;
+    }
+    return listLargest(table, sums, 0, boundCount);
+  }
+
+  /** Returns the bound {@code threshold} for every group. */
+  public static GroupBounds createUniform(Ranking ranking, double threshold) {
     return listLargest(
         new GroupTable(ranking.keyTypes(), MemoryAccount.createUnlimited()),
         new double[0],
-        Double.POSITIVE_INFINITY,
+        threshold,
         0);
   }
 
@@ -95,8 +163,14 @@ public record GroupBounds(Batch groups, double threshold) {
         }
         threshold += part.threshold;
       }
-      return listLargest(table, sums, threshold, maxGroupCount);
+      GroupBounds total = listLargest(table, sums, threshold, maxGroupCount);
+      return parts.stream().anyMatch(GroupBounds::lacksRows) ? total.omitRows(0) : total;
     }
+  }
+
+  /** Returns bounds without rows, in which every group is larger by {@code omittedCount}. */
+  public GroupBounds omitRows(long omittedCount) {
+    return new GroupBounds(groups, threshold + omittedCount, true);
   }
 
   /** Returns the rows whose leading columns equal a row of {@code keys}. */
@@ -109,25 +183,18 @@ public record GroupBounds(Batch groups, double threshold) {
       List<Batch> selected = new ArrayList<>();
       for (Batch batch : rows) {
         int[] groups = finder.findGroups(selectKeys(batch, keyTypes.size()));
-        int[] positions =
-            IntStream.range(0, batch.rowCount()).filter(row -> groups[row] >= 0).toArray();
-        if (positions.length > 0) {
-          selected.add(batch.gather(positions, positions.length));
+        int count = 0;
+        for (int row = 0; row < batch.rowCount(); row++) {
+          if (groups[row] >= 0) {
+            groups[count++] = row;
+          }
+        }
+        if (count > 0) {
+          selected.add(batch.gather(groups, count));
         }
       }
       return selected;
     }
-  }
-
-  /** Returns a non-NULL number in the unit of the bounds. */
-  public static double getValue(ColumnVector values, int row) {
-    return switch (values) {
-      case LongVector longs -> (double) longs.values()[row];
-      case DoubleVector doubles -> doubles.values()[row];
-      default ->
-          ((BigDecimal) Objects.requireNonNull(((ObjectVector) values).values()[row]))
-              .doubleValue();
-    };
   }
 
   /** Returns the key columns of the listed groups. */
@@ -143,7 +210,8 @@ public record GroupBounds(Batch groups, double threshold) {
    * Returns whether many rows have a measure that ties at the top, as counts of unique keys do.
    * Bounds would cost a pass through a large hash table, and would rarely exclude a group.
    */
-  private static boolean hasFlatMeasure(List<Batch> rows, Ranking ranking, MemoryAccount memory) {
+  private static boolean hasFlatMeasure(
+      List<Batch> rows, Ranking ranking, int boundCount, MemoryAccount memory) {
     long rowCount = rows.stream().mapToLong(Batch::rowCount).sum();
     if (rowCount < MIN_FLAT_ROW_COUNT || ranking.measure().countsValues()) {
       return false;
@@ -153,12 +221,12 @@ public record GroupBounds(Batch groups, double threshold) {
     for (Batch batch : rows) {
       ColumnVector values = batch.getColumn(ranking.measure().column());
       for (int row = 0; row < batch.rowCount(); row++) {
-        measures[count++] = values.isNull(row) ? 0 : getValue(values, row);
+        measures[count++] = values.isNull(row) ? 0 : Numbers.getUpperBound(values, row);
       }
     }
     memory.release((long) Double.BYTES * measures.length);
     return findCutoff(measures, count, ranking.topGroupCount() - 1)
-        == findCutoff(measures, count, ranking.getBoundCount());
+        == findCutoff(measures, count, boundCount);
   }
 
   /** Returns the largest sum after the {@code skippedCount} largest. Most sums may be equal. */
@@ -186,6 +254,7 @@ public record GroupBounds(Batch groups, double threshold) {
         Batches.appendColumns(
             new Batch(table.getKeys(listed), listed.length),
             List.of(new DoubleVector(excesses, null, listed.length))),
-        threshold + cutoff);
+        threshold + cutoff,
+        false);
   }
 }

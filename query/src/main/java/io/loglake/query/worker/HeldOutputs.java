@@ -27,6 +27,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -120,7 +121,10 @@ public final class HeldOutputs {
    */
   public static CompletableFuture<Long> sendRelease(
       RpcClient rpc, String address, Protocol.ReleaseRequest request) {
-    return rpc.call(address, Protocol.RELEASE_QUERY, Json.encode(request), RELEASE_TIMEOUT)
+    byte[] message = Json.encode(request);
+    return rpc.call(address, Protocol.RELEASE_QUERY.withRelay(), message, RELEASE_TIMEOUT)
+        .exceptionallyCompose(
+            _ -> rpc.call(address, Protocol.RELEASE_QUERY, message, RELEASE_TIMEOUT))
         .thenApply(reply -> Json.decode(reply, Long.class))
         .exceptionallyCompose(_ -> forwardRelease(rpc, address, request));
   }
@@ -177,15 +181,16 @@ public final class HeldOutputs {
   /** Closes {@code account} if the rows fit the reply, and otherwise when they are released. */
   TaskOutput publishBuffer(
       TaskRequest request, QueryAccount account, OutputBuffer buffer, boolean isComplete) {
-    long sizeBytes = buffer.getSizeBytes();
     Ranking ranking = request.ranking();
+    long omittedCount = account.getCount(QueryContext.Counter.OMITTED_COUNT);
     if (isComplete
-        && sizeBytes <= (long) MAX_ENCODING_RATIO * request.maxInlineBytes()
+        && omittedCount == 0
+        && buffer.getSizeBytes() <= (long) MAX_ENCODING_RATIO * request.maxInlineBytes()
         && (ranking == null
             || buffer.getAllRows().stream().mapToLong(Batch::rowCount).sum()
                 <= ranking.getMaxInlineRowCount())) {
-      byte[] rows = BatchCodec.encode(buffer.getAllRows());
-      if (rows.length <= request.maxInlineBytes()) {
+      byte[] rows = BatchCodec.tryEncode(buffer.getAllRows(), request.maxInlineBytes());
+      if (rows != null) {
         account.close();
         return new TaskOutput(
             request.coordinatorId().equals(nodeId) ? rows : FrameCompression.compress(rows),
@@ -201,8 +206,14 @@ public final class HeldOutputs {
         ranking == null
             ? null
             : buffer.canRank()
-                ? GroupBounds.summarizeRows(buffer.getAllRows(), ranking, account)
-                : GroupBounds.createUnbounded(ranking);
+                ? GroupBounds.summarizeRows(
+                    buffer.getAllRows(), ranking, ranking.getBoundCount(omittedCount > 0), account)
+                : GroupBounds.createUniform(ranking, Double.POSITIVE_INFINITY);
+    if (omittedCount > 0) {
+      account.close();
+      return new TaskOutput(
+          NO_ROWS, List.of(), Objects.requireNonNull(bounds).omitRows(omittedCount));
+    }
     String outputId = Long.toHexString(ThreadLocalRandom.current().nextLong());
     outputs.put(
         outputId, new HeldOutput(request, account, buffer, new AtomicLong(System.nanoTime())));
@@ -210,7 +221,7 @@ public final class HeldOutputs {
       releaseOutputs(held -> held.request.queryId().equals(request.queryId()));
     }
     return new TaskOutput(
-        NO_ROWS, List.of(new OutputLocation(address, outputId, sizeBytes)), bounds);
+        NO_ROWS, List.of(new OutputLocation(address, outputId, buffer.getSizeBytes())), bounds);
   }
 
   /** Drops the outputs whose coordinator is down, is unreachable or no longer runs their query. */

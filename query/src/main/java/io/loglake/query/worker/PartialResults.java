@@ -52,7 +52,8 @@ public final class PartialResults {
   }
 
   void combineIfLarge(QueryContext context) {
-
+    // The output of the first step is already combined.
+    combinedRowCount = combinedRowCount == 0 ? rowCount : combinedRowCount;
     if (rowCount >= Math.max(MIN_COMBINE_ROW_COUNT, 4 * combinedRowCount)) {
       combine(context);
     }

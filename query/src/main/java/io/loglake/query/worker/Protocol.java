@@ -26,16 +26,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Protocol {
   /** Frames: the {@code Fragment}, then the rows of each of {@link TaskRequest#inputs}. */
-  public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task.v5", false);
+  public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task.v6", false).withRelay();
 
   /** A {@link GroupTaskRequest} for a combiner. Frames and reply are those of {@link #RUN_TASK}. */
-  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task.v4", false);
+  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task.v5", false);
 
   /** A {@link SelectRequest} and a frame of group keys. The reply is a frame of rows. */
-  public static final RpcMethod SELECT_GROUPS = new RpcMethod("query.select_groups", false);
+  public static final RpcMethod SELECT_GROUPS =
+      new RpcMethod("query.select_groups", false).withRelay();
 
   /** The reply is a JSON boolean, true for the last page, and a frame of rows. */
-  public static final RpcMethod FETCH_OUTPUT = new RpcMethod("query.fetch_output", true);
+  public static final RpcMethod FETCH_OUTPUT =
+      new RpcMethod("query.fetch_output", true).withRelay();
 
   /** The reply is the JSON CPU time, in nanoseconds, of the query's tasks that sent no reply. */
   public static final RpcMethod RELEASE_QUERY = new RpcMethod("query.release.v2", false);
@@ -43,15 +45,14 @@ public final class Protocol {
   /** {@link QueryIds} for a coordinator. The reply has those that it still runs. */
   public static final RpcMethod FIND_RUNNING_QUERIES = new RpcMethod("query.find_running", false);
 
-  public static final RpcMethod TAKE_LOAD = new RpcMethod("query.take_load", false);
+  
 
-  /** The reply is a JSON boolean: whether the worker has lately finished no scan task. */
-  public static final RpcMethod CHECK_STALL = new RpcMethod("query.check_stall", false);
+  public static final RpcMethod TAKE_LOAD = new RpcMethod("query.take_load.v2", false).withRelay();
 
   /**
-   * Keeps a connection and its network path in use. The reply is the JSON count of queued tasks.
+   * Measures the round trip, and keeps a connection in use. The reply is a JSON {@link WorkerLoad}.
    */
-  public static final RpcMethod PING = new RpcMethod("query.ping", false);
+  public static final RpcMethod PING = new RpcMethod("query.ping.v2", false);
 
   private static final long PLAN_BYTES_PER_JSON_BYTE = 8;
 
@@ -61,7 +62,10 @@ public final class Protocol {
    * Runs a fragment once per shard, or once if there is no shard.
    *
    * @param tableId the table whose layout {@code shards} belong to
-   * @param ageMillis how long ago the query started, which orders tasks without comparing clocks
+   * @param rowsPerShard the estimated rows of a shard in the scanned time range; 0 for a lookup
+   * @param deadlineMillis the time until the query is due, which orders tasks without comparing
+   *     clocks; negative if it is overdue
+   * @param costClass that of the session, which sets the CPU budget
    * @param maxMemoryBytes the user's limit for the query on one node
    * @param maxInlineBytes the largest encoded output that the reply may carry
    * @param isStreamed whether the consumer reads the output once, while the task produces it
@@ -74,7 +78,9 @@ public final class Protocol {
       long tableId,
       List<Shard> shards,
       List<TaskInput> inputs,
-      long ageMillis,
+      long rowsPerShard,
+      long deadlineMillis,
+      CostHistory.CostClass costClass,
       long timeoutMillis,
       long maxMemoryBytes,
       int maxInlineBytes,
@@ -91,7 +97,9 @@ public final class Protocol {
           tableId,
           taskShards,
           inputs,
-          ageMillis + elapsedMillis,
+          rowsPerShard,
+          deadlineMillis - elapsedMillis,
+          costClass,
           Math.max(1, timeoutMillis - elapsedMillis),
           maxMemoryBytes,
           inlineBytes,
@@ -139,6 +147,10 @@ public final class Protocol {
    * The reply to {@link #RUN_TASK}. Without {@code failure}, the frames are a {@link TaskOutput}
    * whose other rows are in {@code outputs}.
    *
+   * @param warmStandbyIds the {@link Shard#getId ids} of the standby shards that the node has in
+   *     memory
+   * @param durationNanos the time from the arrival of the request to this reply
+   * @param excessNanos see {@link QueryAccount#getExcessNanos}
    * @param group present in the reply of a combiner
    */
   public record TaskResponse(
@@ -146,6 +158,9 @@ public final class Protocol {
       List<OutputLocation> outputs,
       List<Long> counts,
       WorkerLoad load,
+      Set<Long> warmStandbyIds,
+      long durationNanos,
+      long excessNanos,
       @Nullable GroupReport group) {}
 
   /** {@code holderAddresses} are the workers that may hold outputs, those of failed tasks too. */
@@ -160,11 +175,17 @@ public final class Protocol {
   /** Requests the page {@code pageIndex} of {@code partition}, or of all rows. */
   public record FetchRequest(String outputId, @Nullable Partition partition, int pageIndex) {}
 
-  /** The time that the shards of each table held cores of a worker since the previous report. */
+  /**
+   * The load of a worker since its previous report.
+   *
+   * @param taskCount the tasks that are queued or running now
+   */
   public record LoadReport(
-      Map<Long, Long> busyNanosByTable,
+      Map<Long, TableLoad> loadByTable,
       boolean isWarm,
-      Map<Long, List<Integer>> fieldIdsInUseByTable) {}
+      Map<Long, List<Integer>> fieldIdsInUseByTable,
+      int taskCount,
+      long finishedScanCount) {}
 
   /** Asks for a {@link LoadReport}, and names the columns that most workers scan. */
   public record LoadRequest(Map<Long, List<Integer>> fieldIdsInUseByTable) {}
@@ -204,6 +225,7 @@ public final class Protocol {
     return Json.decode(readFrame(message), type);
   }
 
+  /** Reserves the memory of the decoded plan, which its constants can make large. */
   public static Fragment readFragment(ByteBuffer message, QueryAccount account) {
     byte[] json = readFrame(message);
     account.reserveMemory(PLAN_BYTES_PER_JSON_BYTE * json.length);

@@ -3,27 +3,116 @@ package io.loglake.query.worker;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
- * Decides the order of tasks on a worker. Tasks run in the order in which their queries arrived,
- * which minimizes the latency of the largest scans. Tasks that have used more CPU than any
- * interactive scan share about half of a busy node. Lookups have cores of their own.
+ * Decides the order of tasks on a worker. Tasks run in the order of the deadlines of their queries.
+ * Those of costly or new sessions, and those over their CPU budget, share a limited part of a busy
+ * node. Lookups have cores of their own.
  */
 final class SchedulingPolicy {
   static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long INTERACTIVE_NANOS_PER_CORE = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long MAX_SUSPENDED_BYTES = Runtime.getRuntime().maxMemory() / 16;
+private static final long MAX_SUSPENDED_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
+  /** Scans are costly above this multiple of the ordinary cost of their rows. */
+  private static final double COSTLY_FACTOR = 1.75;
+
+  /**
+   * A task counts with at most this multiple, so that one cache miss does not mark its session for
+   * long.
+   */
+  private static final double MAX_COUNTED_FACTOR = 10;
+
+  private static final long MIN_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /**
+   * Applies to lookups, to the second level of ordinary sessions, and while the node has no
+   * reliable cost estimates.
+   */
+  private static final long DEFAULT_BUDGET_NANOS_PER_CORE = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final long MAX_BUDGET_NANOS_PER_CORE = TimeUnit.SECONDS.toNanos(2);
+
+  /** The budget of a level, as a multiple of the ordinary cost of the task's rows. */
+  private static final double BUDGET_FACTOR = 1.5;
+
+  private static final double ORDINARY_SESSION_BUDGET_FACTOR = 5;
+
+  /** The least budget, as a multiple of the mean cost of a task. */
+  private static final int BUDGET_TASK_FACTOR = 6;
+
+  /**
+   * A long task's deadline is later by this multiple of its CPU time, so that one which runs for
+   * hours blocks no others. A large factor would raise p99. The time is rounded to a power of two,
+   * because tasks that alternate in short slices all build the same index.
+   */
+  private static final int LONG_DELAY_FACTOR = 5;
+
+  /**
+   * While long tasks are older than this, the short level keeps more tasks from waiting behind
+   * them.
+   */
+  private static final double MAX_LONG_TASK_AGE_NANOS = 50e9;
+
+  /**
+   * Orders a regular task that has exceeded its budget before the other tasks of the short level.
+   */
+  private static final long OUTLIER_ADVANCE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private static final double MAX_BACKLOG_NANOS = 600e9;
+  private static final long CONTENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** For this long after its loads, a node still builds indexes and compiles kernels. */
+  private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(25);
+
+  private final LongSupplier clock;
+  private final BooleanSupplier isLoading;
   private final CpuScheduler scanScheduler;
   private final CpuScheduler lookupScheduler;
   private final int coreCount;
+  private final LevelShares shares;
+  private final TaskCosts costs;
+  private final StarvationDetector starvation;
   private final AtomicInteger taskCount = new AtomicInteger();
-  private final AtomicInteger longTaskCount = new AtomicInteger();
 
-  SchedulingPolicy(int coreCount, Executor scanThreads, Executor lookupThreads) {
+  private final AtomicLong queuedRowCount = new AtomicLong();
+  private volatile long lastProgressNanos;
+  private volatile long warmUpEndNanos;
+
+  /** Whether a task of an ordinary session has arrived outside a warm-up. */
+  private volatile boolean hasServedWarm;
+
+  /** The age of the long task that ran last, and 0 once no task is limited. */
+  private volatile long longTaskAgeNanos;
+
+  /** Until this time the node counts as busy with regular tasks. */
+  private volatile long contentionEndNanos;
+
+  /**
+   * While the node {@code isLoading} shards, costs are mostly index builds and say nothing about a
+   * session.
+   */
+  SchedulingPolicy(
+      int coreCount,
+      Executor scanThreads,
+      Executor lookupThreads,
+      BooleanSupplier isLoading,
+      LongSupplier clock,
+      LongSupplier processCpuClock) {
+    this.isLoading = isLoading;
+    this.clock = clock;
     this.coreCount = coreCount;
-    scanScheduler = new CpuScheduler(coreCount, MAX_SUSPENDED_BYTES, scanThreads);
-    lookupScheduler = new CpuScheduler(Math.max(2, coreCount), MAX_SUSPENDED_BYTES, lookupThreads);
+    costs = new TaskCosts(coreCount);
+    starvation = new StarvationDetector(coreCount, clock, processCpuClock);
+    contentionEndNanos = clock.getAsLong();
+    warmUpEndNanos = contentionEndNanos;
+    shares = new LevelShares(coreCount);
+    scanScheduler = new CpuScheduler(coreCount, MAX_SUSPENDED_BYTES, scanThreads, shares::getLevelOrder);
+    lookupScheduler =
+        new CpuScheduler(Math.max(2, coreCount), MAX_SUSPENDED_BYTES, lookupThreads, () -> LevelShares.LONG_LAST);
   }
 
   int getCoreCount() {
@@ -35,24 +124,106 @@ final class SchedulingPolicy {
     return taskCount.get();
   }
 
-  /** Registers a task whose query arrived at {@code arrivalNanos}. */
-  TaskSchedule openSchedule(long arrivalNanos, boolean isLookup) {
+  double getCpuNanosPerRow() {
+    return costs.getCpuNanosPerRow();
+  }
+
+  int getLimitedTaskCount() {
+    return shares.getLimitedTaskCount();
+  }
+
+  WorkerLoad measureLoad(boolean hasCacheCapacity) {
+    long rowCount = queuedRowCount.get();
+    double nanosPerRow = Math.max(costs.getBusyNanosPerRow(), starvation.getStarvedNanosPerRow());
+    boolean hasProgress = clock.getAsLong() - lastProgressNanos < STALL_NANOS;
+    return new WorkerLoad(
+        Math.round(Math.min(MAX_BACKLOG_NANOS, rowCount * nanosPerRow / coreCount)),
+        hasProgress && costs.hasEnoughSamples() ? nanosPerRow : 0,
+        getTaskCount() > coreCount,
+        rowCount > 0 && !hasProgress,
+        hasCacheCapacity && costs.hasEnoughSamples(),
+        isLoading.getAsBoolean());
+  }
+
+  /**
+   * Registers a task. {@code rowCount} estimates the rows that it scans, and is 0 if it is no scan.
+   */
+  TaskSchedule openSchedule(
+      long deadlineNanos, long rowCount, boolean isLookup, CostHistory.CostClass costClass) {
     taskCount.incrementAndGet();
-    return new TaskSchedule(isLookup, arrivalNanos);
+    if (rowCount > 0 && queuedRowCount.getAndAdd(rowCount) == 0) {
+      lastProgressNanos = clock.getAsLong();
+    }
+    if (shares.getRegularTaskCount() > coreCount) {
+      contentionEndNanos = clock.getAsLong() + CONTENTION_NANOS;
+    }
+    if (!isLookup && costClass == CostHistory.CostClass.ORDINARY && !isWarmingUp()) {
+      hasServedWarm = true;
+    }
+    if (shares.getLimitedTaskCount() == 0) {
+      longTaskAgeNanos = 0;
+    }
+    TaskSchedule schedule = new TaskSchedule(deadlineNanos, rowCount, isLookup, costClass);
+    if (costClass == CostHistory.CostClass.COSTLY) {
+      schedule.leaveBacklog();
+    }
+    return schedule;
+  }
+
+  private boolean isWarmingUp() {
+    long nowNanos = clock.getAsLong();
+    if (isLoading.getAsBoolean()) {
+      warmUpEndNanos = nowNanos + WARM_UP_NANOS;
+    }
+    return nowNanos - warmUpEndNanos < 0;
+  }
+
+  /** Returns the CPU time that a task may use in one level. */
+  private long computeBudgetNanos(
+      long rowCount, boolean usesDefault, CostHistory.CostClass costClass) {
+    if (usesDefault
+        || !costs.hasEnoughSamples()
+        || (isWarmingUp() && costClass != CostHistory.CostClass.COSTLY)) {
+      return DEFAULT_BUDGET_NANOS_PER_CORE * coreCount;
+    }
+    double factor =
+        costClass == CostHistory.CostClass.ORDINARY
+            ? ORDINARY_SESSION_BUDGET_FACTOR
+            : BUDGET_FACTOR;
+    double budgetNanos =
+        Math.max(
+            factor * costs.estimateOrdinaryNanos(rowCount),
+            BUDGET_TASK_FACTOR * costs.getCpuNanosPerTask());
+    if (costClass != CostHistory.CostClass.ORDINARY) {
+      budgetNanos *= Math.pow(Math.clamp(longTaskAgeNanos / MAX_LONG_TASK_AGE_NANOS, 1, 3), 2);
+    }
+    return Math.clamp((long) budgetNanos, MIN_BUDGET_NANOS, MAX_BUDGET_NANOS_PER_CORE * coreCount);
   }
 
   /** The position of one task in the order. Thread-safe. */
   final class TaskSchedule implements AutoCloseable {
     private final boolean isLookup;
-    private final long arrivalNanos;
-    private volatile long deadlineNanos;
-    private volatile boolean isLong;
+    private final CostHistory.CostClass costClass;
+    private final long deadlineNanos;
+    private final long rowCount;
+    private volatile Priority priority;
+    private boolean isInBacklog = true;
+    private long levelStartCpuNanos;
     private long usedCpuNanos;
 
-    private TaskSchedule(boolean isLookup, long arrivalNanos) {
+    private TaskSchedule(
+        long deadlineNanos, long rowCount, boolean isLookup, CostHistory.CostClass costClass) {
       this.isLookup = isLookup;
-      this.arrivalNanos = arrivalNanos;
-      deadlineNanos = arrivalNanos;
+      this.costClass = costClass;
+      this.deadlineNanos = deadlineNanos;
+      this.rowCount = rowCount;
+      // Only in a cold start are new sessions the main load.
+      boolean isRegular =
+          costClass == CostHistory.CostClass.ORDINARY
+              || (costClass == CostHistory.CostClass.UNKNOWN && !hasServedWarm && isWarmingUp());
+      priority =
+          new Priority(isRegular ? Priority.Level.REGULAR : Priority.Level.SHORT, deadlineNanos);
+      countTask(1);
     }
 
     CpuScheduler getScheduler() {
@@ -63,44 +234,98 @@ final class SchedulingPolicy {
       return isLookup;
     }
 
-    boolean isLong() {
-      return isLong;
+    /** See {@link io.loglake.engine.QueryContext#isCostly}. */
+    boolean isCostly() {
+      return costClass == CostHistory.CostClass.COSTLY
+          && clock.getAsLong() - contentionEndNanos < 0;
     }
 
-    long getArrivalNanos() {
-      return arrivalNanos;
-    }
-
-    /** Returns the deadline at which the task starts on further shards. */
-    long getStepDeadlineNanos() {
-      return isLong ? deadlineNanos : arrivalNanos;
-    }
-
+    /** Returns the deadline of the task's query. */
     long getDeadlineNanos() {
       return deadlineNanos;
     }
 
-    /**
-     * Postpones the deadline for used CPU time, but never behind queries that have yet to arrive.
-     */
-    synchronized void chargeCpu(long cpuNanos) {
-      usedCpuNanos += cpuNanos;
-      if (!isLong && usedCpuNanos > INTERACTIVE_NANOS_PER_CORE * coreCount) {
-        isLong = true;
-        longTaskCount.incrementAndGet();
+    Priority getPriority() {
+      return priority;
+    }
+
+    /** See {@link QueryAccount#getExcessNanos}. */
+    synchronized long computeExcessNanos() {
+      if (isLookup || isWarmingUp()) {
+        return 0;
       }
-      int delayFactor = isLong ? 2 * longTaskCount.get() : 1;
-      deadlineNanos =
-          Math.min(System.nanoTime(), deadlineNanos + cpuNanos * delayFactor / coreCount);
+      double ordinaryNanos = costs.estimateOrdinaryNanos(rowCount);
+      return (long)
+          (Math.min((double) usedCpuNanos, MAX_COUNTED_FACTOR * ordinaryNanos)
+              - COSTLY_FACTOR * ordinaryNanos);
+    }
+
+    /** Charges a time slice that has held a core for {@code busyNanos}. */
+    synchronized void chargeSlice(long cpuNanos, long busyNanos) {
+      usedCpuNanos += cpuNanos;
+      if (isInBacklog && rowCount > 0) {
+        costs.addBusyTime(busyNanos);
+      }
+      Priority.Level level = priority.level();
+      if (!isLookup) {
+        lastProgressNanos = clock.getAsLong();
+        shares.chargeSlice(level, cpuNanos, busyNanos);
+        starvation.recordSlice(busyNanos, costs.getBusyNanosPerRow());
+      }
+      if (level == Priority.Level.LONG) {
+        longTaskAgeNanos = clock.getAsLong() - deadlineNanos;
+      }
+      // In the long level, an outlier of an ordinary session could wait for minutes.
+      boolean isOutlier =
+          level == Priority.Level.SHORT && costClass == CostHistory.CostClass.ORDINARY;
+      if (level == Priority.Level.LONG
+          || usedCpuNanos - levelStartCpuNanos
+              > computeBudgetNanos(rowCount, isLookup || isOutlier, costClass)) {
+        recordCost();
+        levelStartCpuNanos = usedCpuNanos;
+        countTask(-1);
+        priority =
+            level == Priority.Level.REGULAR
+                ? new Priority(Priority.Level.SHORT, deadlineNanos - OUTLIER_ADVANCE_NANOS)
+                : new Priority(
+                    Priority.Level.LONG,
+                    deadlineNanos + LONG_DELAY_FACTOR * Long.highestOneBit(usedCpuNanos));
+        countTask(1);
+      }
+    }
+
+    private void countTask(int count) {
+      shares.addTasks(priority.level(), isLookup ? 0 : count);
+    }
+
+    private void recordCost() {
+      if (isInBacklog && rowCount > 0) {
+        costs.addTask(rowCount, usedCpuNanos);
+      }
+      leaveBacklog();
+    }
+
+    /**
+     * Stops counting the task in the backlog and the mean costs, once it is canceled or waits for
+     * its consumer.
+     */
+    synchronized void leaveBacklog() {
+      if (isInBacklog) {
+        isInBacklog = false;
+        queuedRowCount.addAndGet(-rowCount);
+      }
     }
 
     /** Unregisters the task. No CPU time may be charged afterwards. */
     @Override
     public synchronized void close() {
       taskCount.decrementAndGet();
-      if (isLong) {
-        longTaskCount.decrementAndGet();
+      countTask(-1);
+      if (costClass == CostHistory.CostClass.COSTLY && rowCount > 0) {
+        // If most sessions are costly, their cost becomes the ordinary one.
+        costs.updateOrdinaryCost(rowCount, usedCpuNanos);
       }
+      recordCost();
     }
   }
 }

@@ -2,6 +2,7 @@ package io.loglake.query.worker;
 
 import io.loglake.core.table.Shard;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.plan.SemiJoins;
 import io.loglake.query.plan.Fragment;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,24 +14,27 @@ final class ShardGroups {
   /** With more queued tasks than this per core, other tasks keep the cores busy. */
   private static final int BUSY_TASK_COUNT_PER_CORE = 2;
 
-  private static final int MIN_BUSY_GROUP_SIZE = 8;
+  /** Applies where more threads gain little: on a busy node, and for a lookup. */
+  private static final int MIN_SERIAL_GROUP_SIZE = 8;
+
+  private static final int MAX_TOP_ROWS = 10_000;
 
   private ShardGroups() {}
 
   /**
-   * Groups shards for an aggregation, which then builds its groups once and not once per shard.
-   * Other operators hold their input, so they get one shard at a time. Without shards, returns one
-   * empty group.
+   * Groups shards for an aggregation, a top-N or a lookup, which then build their operators and
+   * state once and not once per shard. Other operators hold their input, so they get one shard at a
+   * time. Without shards, returns one empty group.
    */
   static List<List<Shard>> groupShards(
-      List<Shard> shards, Fragment fragment, SchedulingPolicy policy) {
+      List<Shard> shards, Fragment fragment, boolean isLookup, SchedulingPolicy policy) {
     int groupSize = 1;
-    if (fragment.combinePlan() != null && isAggregationOfScan(fragment.plan())) {
+    if (canGroup(fragment, isLookup)) {
       boolean isBusy = policy.getTaskCount() > BUSY_TASK_COUNT_PER_CORE * policy.getCoreCount();
       groupSize =
           Math.clamp(
               Math.ceilDiv(shards.size(), policy.getCoreCount()),
-              isBusy ? MIN_BUSY_GROUP_SIZE : 1,
+              isBusy || isLookup ? MIN_SERIAL_GROUP_SIZE : 1,
               MAX_GROUP_SIZE);
     }
     List<List<Shard>> groups = new ArrayList<>();
@@ -47,12 +51,32 @@ final class ShardGroups {
     return groups;
   }
 
+  private static boolean canGroup(Fragment fragment, boolean isLookup) {
+    if (fragment.plan() instanceof PlanNode.Sort sort) {
+      return !sort.keys().isEmpty()
+          && sort.limit() > 0
+          && sort.limit() <= MAX_TOP_ROWS
+          && isPipeline(sort.input());
+    }
+    return (isLookup || fragment.combinePlan() != null)
+        && fragment.rowLimit() == Long.MAX_VALUE
+        && isAggregationOfScan(fragment.plan());
+  }
+
+  private static boolean isPipeline(PlanNode node) {
+    return node instanceof PlanNode.Project || node instanceof PlanNode.Filter
+        ? isPipeline(node.getChildren().getFirst())
+        : node instanceof PlanNode.TableScan;
+  }
+
   private static boolean isAggregationOfScan(PlanNode node) {
     return switch (node) {
-      case PlanNode.TableScan _ -> true;
+      case PlanNode.TableScan _, PlanNode.Join _ -> SemiJoins.isScanWithCohorts(node);
 
       case PlanNode.Aggregate _, PlanNode.Project _, PlanNode.Filter _ ->
           isAggregationOfScan(node.getChildren().getFirst());
+      case PlanNode.UnionAll union ->
+          union.inputs().stream().allMatch(ShardGroups::isAggregationOfScan);
       default -> false;
     };
   }

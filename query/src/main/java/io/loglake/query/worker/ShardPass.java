@@ -1,5 +1,8 @@
 package io.loglake.query.worker;
 
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,16 +16,24 @@ final class ShardPass {
   private static final int MIN_LATE_MEMBER_COUNT = 16;
 
   final SharedScans.TableShard shard;
-  private final long deadlineNanos;
+
+  /** The number of passes that had been opened when this one was created. */
+  final long creationIndex;
+
   private final SharedScans.ShardRetainer cache;
+  private final Set<ShardQueue> unfinishedMembers = new LinkedHashSet<>();
   private int memberCount;
   private int maxMemberCount = Integer.MAX_VALUE;
-  private int unfinishedCount;
+  private long earliestTaskDeadlineNanos = Long.MAX_VALUE;
+  private long deadlineNanos;
+  private boolean isOpen;
+
+  /** Null until the first member starts. */
   private @Nullable Runnable releaseAction;
 
-  ShardPass(SharedScans.TableShard shard, long deadlineNanos, SharedScans.ShardRetainer cache) {
+  ShardPass(SharedScans.TableShard shard, long creationIndex, SharedScans.ShardRetainer cache) {
     this.shard = shard;
-    this.deadlineNanos = deadlineNanos;
+    this.creationIndex = creationIndex;
     this.cache = cache;
   }
 
@@ -31,38 +42,46 @@ final class ShardPass {
     return memberCount < maxMemberCount;
   }
 
-  /** Returns the deadline of the new member. */
-  long addMember() {
-    unfinishedCount++;
-    updateRetention();
-    return deadlineNanos + Math.min(memberCount++, DEADLINE_SPACING_NANOS - 1);
+  /** Returns the offset of the deadline of {@code member} from that of the pass. */
+  long addMember(ShardQueue member, long taskDeadlineNanos) {
+    unfinishedMembers.add(member);
+    earliestTaskDeadlineNanos = Math.min(earliestTaskDeadlineNanos, taskDeadlineNanos);
+    return Math.min(memberCount++, DEADLINE_SPACING_NANOS - 1);
+  }
+
+  long getEarliestTaskDeadlineNanos() {
+    return earliestTaskDeadlineNanos;
+  }
+
+  /** The pass must be open. */
+  long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  /** Returns whether the members may run. */
+  boolean isOpen() {
+    return isOpen;
+  }
+
+  void open(long passDeadlineNanos) {
+    deadlineNanos = passDeadlineNanos;
+    isOpen = true;
+    List.copyOf(unfinishedMembers).forEach(ShardQueue::submitFirstStep);
   }
 
   void startMember() {
-    if (!hasStarted()) {
+    if (releaseAction == null) {
       maxMemberCount = memberCount + Math.max(memberCount, MIN_LATE_MEMBER_COUNT);
-      updateRetention();
-    }
-  }
-
-  /** Returns whether no member is left. */
-  boolean removeMember() {
-    unfinishedCount--;
-    updateRetention();
-    return unfinishedCount == 0;
-  }
-
-  private boolean hasStarted() {
-    return maxMemberCount != Integer.MAX_VALUE;
-  }
-
-  private void updateRetention() {
-    boolean isShared = hasStarted() && unfinishedCount > 1;
-    if (isShared && releaseAction == null) {
       releaseAction = cache.retainShard(shard.tableId(), shard.shard());
-    } else if (!isShared && releaseAction != null) {
-      releaseAction.run();
-      releaseAction = null;
     }
+  }
+
+  /** Returns whether {@code member} was the last one. */
+  boolean removeMember(ShardQueue member) {
+    boolean isFinished = unfinishedMembers.remove(member) && unfinishedMembers.isEmpty();
+    if (isFinished && releaseAction != null) {
+      releaseAction.run();
+    }
+    return isFinished;
   }
 }

@@ -3,8 +3,9 @@ package io.loglake.query.worker;
 import io.loglake.core.table.Shard;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,18 +30,29 @@ final class ShardQueue {
   /** Identifies the scheduler's entry for the first step. Entries that it replaced do nothing. */
   private @Nullable Object queuedEntryId;
 
+  /** The running steps that have left their passes. */
+  private final Set<Step> detachedSteps = new HashSet<>();
+
   private int runningCount;
   private int startedShardCount;
   private long expectedResultBytes;
 
   /** The work of a task. Each call holds a core, and none may throw. */
   interface Runner {
-    /** {@code deadlineNanos} is present if it replaces the task's own deadline. */
-    StepResult runStep(List<Shard> shards, OptionalLong deadlineNanos);
+    StepResult runStep(List<Shard> shards, @Nullable PassMembership membership);
 
     /** Is called once, after the last step. */
     void finishTask();
   }
+
+  /**
+   * The part of a running step in its pass.
+   *
+   * @param deadlineNanos replaces the task's own deadline
+   * @param missNanos the step's share of the loads and index builds of the pass
+   * @param detachAction lets the pass finish without the step; is run at most once
+   */
+  record PassMembership(long deadlineNanos, long missNanos, Runnable detachAction) {}
 
   /**
    * The outcome of a step.
@@ -50,8 +62,21 @@ final class ShardQueue {
    */
   record StepResult(boolean needsMoreSteps, long busyNanos, long reservedBytes) {}
 
-  /** Without a pass, {@code deadlineNanos} is a lower bound of the task's own deadline. */
-  private record Step(List<Shard> shards, @Nullable ShardPass pass, long deadlineNanos) {}
+  /**
+   * Without a pass, {@code deadlineNanos} is a lower bound of the task's own deadline. With one, it
+   * is an offset from the deadline of the pass.
+   */
+  private record Step(List<Shard> shards, @Nullable ShardPass pass, long deadlineNanos) {
+    boolean isRunnable() {
+      return pass == null || pass.isOpen();
+    }
+
+    long computeDeadlineNanos() {
+      return pass == null
+          ? deadlineNanos
+          : pass.isOpen() ? pass.getDeadlineNanos() + deadlineNanos : Long.MAX_VALUE;
+    }
+  }
 
   ShardQueue(
       SharedScans sharedScans,
@@ -83,41 +108,66 @@ final class ShardQueue {
 
   /** Replaces the steps with one for each shard, in the order of their passes. */
   void joinPasses() {
+    if (detachedSteps.size() == maxRunningCount) {
+      return;
+    }
     for (Shard shard : removeSteps()) {
       ShardPass pass =
           sharedScans.findPass(
-              new SharedScans.TableShard(tableId, shard), schedule.getArrivalNanos());
-      steps.add(new Step(List.of(shard), pass, pass.addMember()));
+              new SharedScans.TableShard(tableId, shard), schedule.getDeadlineNanos());
+      steps.add(new Step(List.of(shard), pass, pass.addMember(this, schedule.getDeadlineNanos())));
     }
-    steps.sort(Comparator.comparingLong(Step::deadlineNanos));
+
     submitFirstStep();
   }
 
   private List<Shard> removeSteps() {
-    List<Shard> shards = steps.stream().flatMap(step -> step.shards.stream()).toList();
-    steps.forEach(this::leavePass);
+    List<Step> removed = List.copyOf(steps);
     steps.clear();
     queuedEntryId = null;
-    return shards;
+    removed.forEach(this::leavePass);
+    return removed.stream().flatMap(step -> step.shards.stream()).toList();
+  }
+
+  private void leaveAllPasses(long deadlineNanos) {
+    removeSteps().forEach(shard -> steps.add(new Step(List.of(shard), null, deadlineNanos)));
+  }
+
+  /** A task that cannot start another step also leaves its later passes, until a step finishes. */
+  private void detachStep(Step step) {
+    synchronized (lock) {
+      detachedSteps.add(step);
+      if (detachedSteps.size() == maxRunningCount) {
+        leaveAllPasses(Long.MIN_VALUE);
+      }
+      leavePass(step);
+    }
   }
 
   private void leavePass(Step step) {
     if (step.pass != null) {
-      sharedScans.leavePass(step.pass);
+      sharedScans.leavePass(step.pass, this);
     }
   }
 
-  private void submitFirstStep() {
+  /** Queues the first step if it may run. The caller holds the lock. */
+  void submitFirstStep() {
     if (queuedEntryId == null && !steps.isEmpty() && runningCount < maxRunningCount) {
+      steps.sort(Comparator.comparingLong(Step::computeDeadlineNanos));
+      if (!steps.getFirst().isRunnable()) {
+        return;
+      }
       Object entryId = new Object();
       queuedEntryId = entryId;
       Step step = steps.getFirst();
+      Priority priority = schedule.getPriority();
       schedule
           .getScheduler()
           .submit(
               step.pass != null
-                  ? step.deadlineNanos
-                  : Math.max(step.deadlineNanos, schedule.getStepDeadlineNanos()),
+                  ? new Priority(Priority.Level.REGULAR, step.computeDeadlineNanos())
+                  : new Priority(
+                      priority.level(), Math.max(step.deadlineNanos, priority.deadlineNanos())),
               () -> runFirstStep(entryId));
     }
   }
@@ -129,7 +179,12 @@ final class ShardQueue {
             step,
             runner.runStep(
                 step.shards,
-                step.pass == null ? OptionalLong.empty() : OptionalLong.of(step.deadlineNanos)))) {
+                step.pass == null
+                    ? null
+                    : new PassMembership(
+                        step.computeDeadlineNanos(),
+                        sharedScans.estimateStepMissNanos(),
+                        () -> detachStep(step))))) {
       runner.finishTask();
     }
   }
@@ -145,8 +200,7 @@ final class ShardQueue {
       queuedEntryId = null;
       Step step = null;
       if (steps.getFirst().pass != null && startedShardCount == 0 && sharedScans.tryDefer(this)) {
-        long deadlineNanos = sharedScans.getNextPassDeadlineNanos();
-        removeSteps().forEach(shard -> steps.add(new Step(List.of(shard), null, deadlineNanos)));
+        leaveAllPasses(sharedScans.getNextPassDeadlineNanos());
       } else {
         step = steps.removeFirst();
         runningCount++;
@@ -171,6 +225,9 @@ final class ShardQueue {
       boolean isFinished = steps.isEmpty() && runningCount == 0;
       if (canShare) {
         updateExpectedResult(isFinished || step.pass == null ? 0 : result.reservedBytes);
+        if (detachedSteps.remove(step) && detachedSteps.size() + 1 == maxRunningCount) {
+          sharedScans.rejoinPasses(this);
+        }
         if (isFinished) {
           sharedScans.removeQueue(this);
         }

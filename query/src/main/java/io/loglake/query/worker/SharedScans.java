@@ -1,9 +1,11 @@
 package io.loglake.query.worker;
 
 import io.loglake.core.table.Shard;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +19,7 @@ import java.util.function.LongSupplier;
  */
 final class SharedScans {
   /** Scans are shared while misses take more than one part in this many of the busy time. */
-  private static final int MISS_WEIGHT = 30;
+  private static final int MISS_WEIGHT = 10;
 
   /** The busy time per core without a miss after which sharing ends. */
   private static final long MAX_BALANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -25,8 +27,19 @@ final class SharedScans {
   /** A warm worker starts to share after misses of this time per core, divided by the weight. */
   private static final long MIN_BALANCE_NANOS = TimeUnit.SECONDS.toNanos(-3);
 
-  /** A new process has a cold cache. */
-  private static final long INITIAL_BALANCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** One pass loads its shard while another one finishes. */
+  private static final int MIN_OPEN_PASS_LIMIT = 2;
+
+  /** Limits the passes over one shard in a cycle over all shards. */
+  private static final int MAX_PASSES_PER_CYCLE = 3;
+
+  /**
+   * Each step is charged this share of the misses of a pass, whatever the number of members. An
+   * underloaded node has small passes, and would otherwise appear as busy as the others.
+   */
+  private static final double STEP_MISS_SHARE = 1.0 / 256;
+
+  private static final double PASS_SAMPLE_WEIGHT = 1.0 / 32;
 
   private final int coreCount;
   private final long maxResultBytes;
@@ -35,12 +48,22 @@ final class SharedScans {
   private final SequencedSet<ShardQueue> queues = new LinkedHashSet<>();
   private final Set<ShardQueue> unsharedQueues = new LinkedHashSet<>();
   private final Map<TableShard, ShardPass> newestPassByShard = new HashMap<>();
+  private final SequencedSet<ShardPass> waitingPasses = new LinkedHashSet<>();
+
+  /** One for each waiting pass, ascending. A pass takes the first when it opens. */
+  private final Queue<Long> passDeadlines = new ArrayDeque<>();
+
+  private long openedPassCount;
+  private int openPassCount;
   private long nextPassDeadlineNanos = Long.MIN_VALUE;
   private long countedMissNanos;
   private long resultBytes;
 
+  /** The moving average of the miss time of a pass. */
+  private double passMissNanos;
+
   /** The weighted miss time minus the busy time, per core. */
-  private volatile long balanceNanos = INITIAL_BALANCE_NANOS;
+  private volatile long balanceNanos;
 
   /** A node's cache. */
   interface ShardRetainer {
@@ -54,7 +77,8 @@ final class SharedScans {
    * Creates the order for one worker.
    *
    * @param maxResultBytes bounds the expected partial results of the tasks in passes
-   * @param missNanosSupplier returns the total time that loads for scans have taken
+   * @param missNanosSupplier returns the total time that scans have spent on getting evicted blocks
+   *     back. A first load costs the same in any order.
    */
   SharedScans(
       int coreCount, long maxResultBytes, LongSupplier missNanosSupplier, ShardRetainer cache) {
@@ -87,6 +111,7 @@ final class SharedScans {
             balanceNanos + (MISS_WEIGHT * (missNanos - countedMissNanos) - busyNanos) / coreCount,
             MIN_BALANCE_NANOS,
             MAX_BALANCE_NANOS);
+    passMissNanos += openPassCount == 0 ? 0 : PASS_SAMPLE_WEIGHT * (missNanos - countedMissNanos);
     countedMissNanos = missNanos;
     if (isSharing() && queues.size() > 1 && resultBytes <= maxResultBytes) {
       unsharedQueues.forEach(ShardQueue::joinPasses);
@@ -100,16 +125,60 @@ final class SharedScans {
     if (pass == null || !pass.acceptsMember()) {
       long deadlineNanos = Math.max(arrivalNanos, nextPassDeadlineNanos);
       nextPassDeadlineNanos = deadlineNanos + ShardPass.DEADLINE_SPACING_NANOS;
-      pass = new ShardPass(shard, deadlineNanos, cache);
+      passDeadlines.add(deadlineNanos);
+      pass = new ShardPass(shard, openedPassCount, cache);
       newestPassByShard.put(shard, pass);
+      waitingPasses.add(pass);
+      openPasses();
     }
     return pass;
   }
 
-  synchronized void leavePass(ShardPass pass) {
-    if (pass.removeMember()) {
+  synchronized void leavePass(ShardPass pass, ShardQueue member) {
+    if (pass.removeMember(member)) {
       newestPassByShard.remove(pass.shard, pass);
+      if (!waitingPasses.remove(pass)) {
+        openPassCount--;
+        openPasses();
+      }
     }
+  }
+
+  /** Lets {@code queue}, which has left its passes, join new ones. */
+  synchronized void rejoinPasses(ShardQueue queue) {
+    unsharedQueues.add(queue);
+  }
+
+  /** Without a limit, tasks would run ahead while others wait for loads, and load other shards. */
+  private void openPasses() {
+    while (openPassCount < Math.max(MIN_OPEN_PASS_LIMIT, coreCount) && !waitingPasses.isEmpty()) {
+      openPassCount++;
+      ShardPass pass = selectNextPass();
+      openedPassCount++;
+      passMissNanos *= 1 - PASS_SAMPLE_WEIGHT;
+      waitingPasses.remove(pass);
+      pass.open(passDeadlines.remove());
+    }
+  }
+
+  /**
+   * Returns the waiting pass with the oldest query, which is usually the first. A later stage of a
+   * query that reads few shards thus waits for a part of a cycle, not for another whole one.
+   */
+  private ShardPass selectNextPass() {
+    ShardPass next = waitingPasses.getFirst();
+    for (ShardPass pass : waitingPasses) {
+      if (pass.getEarliestTaskDeadlineNanos() < next.getEarliestTaskDeadlineNanos()
+          && (openedPassCount - pass.creationIndex) * MAX_PASSES_PER_CYCLE
+              >= waitingPasses.size()) {
+        next = pass;
+      }
+    }
+    return next;
+  }
+
+  synchronized long estimateStepMissNanos() {
+    return (long) (STEP_MISS_SHARE * passMissNanos);
   }
 
   synchronized void addResultBytes(long sizeBytes) {

@@ -27,7 +27,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +52,7 @@ final class Task implements AutoCloseable {
   private final Resources resources;
   private final QueryAccount account;
   private final OutputBuffer output;
-  private final long arrivalNanos;
+  private final long queryDeadlineNanos;
   private final AtomicInteger stepCount = new AtomicInteger();
   private final AtomicLong outputRowCount = new AtomicLong();
   private final Map<Integer, List<Batch>> inlineRows = new HashMap<>();
@@ -68,7 +67,7 @@ final class Task implements AutoCloseable {
       SchedulingPolicy policy,
       SharedScans sharedScans,
       MemoryPool memory,
-      Map<Long, Long> busyNanosByTable) {}
+      Map<Long, TableLoad> loadByTable) {}
 
   /** What the steps share once the task has started. */
   private record Work(
@@ -86,7 +85,8 @@ final class Task implements AutoCloseable {
     this.resources = resources;
     account = new QueryAccount(resources.memory(), request);
     output = new OutputBuffer(account, request.isStreamed(), request.ranking() != null);
-    arrivalNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.ageMillis());
+    queryDeadlineNanos =
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(request.deadlineMillis());
   }
 
   TaskRequest getRequest() {
@@ -128,19 +128,27 @@ final class Task implements AutoCloseable {
             fragment,
             resources.catalog().openSnapshot(request.snapshotId()),
             new SharedJoinTables(broadcastInputIds, account),
-            resources.policy().openSchedule(arrivalNanos, request.isLookup()),
+            resources
+                .policy()
+                .openSchedule(
+                    queryDeadlineNanos,
+                    request.rowsPerShard() * request.shards().size(),
+                    request.isLookup(),
+                    request.costClass()),
             limitBytes / (driverCount + 1));
+    account.addCancelAction(work.schedule()::leaveBacklog);
     new ShardQueue(
             resources.sharedScans(),
             work.schedule(),
             request.tableId(),
-            ShardGroups.groupShards(request.shards(), fragment, resources.policy()),
+            ShardGroups.groupShards(
+                request.shards(), fragment, request.isLookup(), resources.policy()),
             driverCount,
             new StepRunner(work))
         .start();
   }
 
-  private Driver takeDriver(Work work, OptionalLong deadlineNanos) {
+  private Driver takeDriver(Work work, ShardQueue.@Nullable PassMembership membership) {
     Driver driver = idleDrivers.poll();
     if (driver == null) {
       PlanNode combinePlan = work.fragment().combinePlan();
@@ -149,12 +157,12 @@ final class Task implements AutoCloseable {
               new DriverContext(account, work.schedule(), work.operatorShareBytes()),
               combinePlan == null ? null : new PartialResults(combinePlan));
     }
-    driver.context().startStep(deadlineNanos);
+    driver.context().startStep(membership);
     return driver;
   }
 
   /** Cancels the task if {@code action} fails, and returns how long it held a core. */
-  private long runAction(DriverContext context, Runnable action) {
+  private long runAction(DriverContext context, int shardCount, Runnable action) {
     try {
       action.run();
     } catch (RuntimeException | Error failure) {
@@ -166,7 +174,13 @@ final class Task implements AutoCloseable {
     }
     context.finishSlice();
     long busyNanos = context.takeBusyNanos();
-    resources.busyNanosByTable().merge(request.tableId(), busyNanos, Long::sum);
+    resources
+        .loadByTable()
+        .merge(
+            request.tableId(),
+            new TableLoad(
+                busyNanos, account.isCanceled() ? 0 : request.rowsPerShard() * shardCount),
+            TableLoad::addLoad);
     return busyNanos;
   }
 
@@ -236,7 +250,7 @@ final class Task implements AutoCloseable {
           return openInput(input.inputId(), context);
         }
         PlanNode leaf = node;
-        while (leaf.getChildren().size() == 1) {
+        while (leaf.getChildren().size() == 1 || leaf instanceof PlanNode.Join) {
           leaf = leaf.getChildren().getFirst();
         }
         return leaf instanceof PlanNode.TableScan scan
@@ -299,17 +313,20 @@ final class Task implements AutoCloseable {
     }
 
     @Override
-    public ShardQueue.StepResult runStep(List<Shard> shards, OptionalLong deadlineNanos) {
-      Driver driver = takeDriver(work, deadlineNanos);
-      long busyNanos = runAction(driver.context(), () -> runShards(work, shards, driver));
+    public ShardQueue.StepResult runStep(
+        List<Shard> shards, ShardQueue.@Nullable PassMembership membership) {
+      Driver driver = takeDriver(work, membership);
+      long busyNanos =
+          runAction(driver.context(), shards.size(), () -> runShards(work, shards, driver));
       idleDrivers.push(driver);
       return new ShardQueue.StepResult(needsMoreRows(work), busyNanos, account.getReservedBytes());
     }
 
     @Override
     public void finishTask() {
-      Driver driver = takeDriver(work, OptionalLong.empty());
-      runAction(driver.context(), () -> finishOutput(driver));
+      Driver driver = takeDriver(work, null);
+      runAction(driver.context(), 0, () -> finishOutput(driver));
+      account.addExcessNanos(work.schedule().computeExcessNanos());
       work.schedule().close();
       work.joinTables().close();
       work.snapshot().close();

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The output of a task as its reply carries it.
  *
  * @param rows the frame of the rows that no node holds
- * @param bounds the bounds of the rows at {@code locations}, if there are any and the task has a
- *     ranking
+ * @param bounds for a task with a ranking, the bounds of the rows that are at {@code locations} or
+ *     were omitted, if any
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record TaskOutput(
@@ -22,7 +22,8 @@ public record TaskOutput(
         : List.of(
             rows,
             Json.encode(bounds.threshold()),
-            FrameCompression.compress(BatchCodec.encode(List.of(bounds.groups()))));
+            FrameCompression.compress(BatchCodec.encode(List.of(bounds.groups()))),
+            Json.encode(bounds.lacksRows()));
   }
 
   /** Reads the frames that follow the rows in a reply. */
@@ -31,6 +32,9 @@ public record TaskOutput(
       return null;
     }
     double threshold = Protocol.readJson(reply, Double.class);
-    return new GroupBounds(Protocol.readRows(reply).getFirst(), threshold);
+    return new GroupBounds(
+        Protocol.readRows(reply).getFirst(),
+        threshold,
+        reply.hasRemaining() && Protocol.readJson(reply, Boolean.class));
   }
 }

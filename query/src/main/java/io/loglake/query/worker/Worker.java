@@ -1,5 +1,7 @@
 package io.loglake.query.worker;
 
+import com.google.common.base.Suppliers;
+import com.sun.management.OperatingSystemMXBean;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.ErrorCode;
@@ -9,10 +11,14 @@ import io.loglake.core.cluster.NodeContext;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.query.worker.Protocol.TaskRequest;
 import io.loglake.query.worker.Protocol.TaskResponse;
+import io.loglake.rpc.Coalescer;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcServer;
 import io.loglake.scan.ScanService;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,14 +29,26 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the tasks that coordinators send to this node and holds their large outputs. */
 public final class Worker implements AutoCloseable {
   private static final int MAX_TASK_COUNT = 4096;
-  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private volatile long lastScanNanos = System.nanoTime();
+  /** A reply waits for others at most this share of its task's duration, and of the backlog. */
+  private static final double REPLY_DELAY_SHARE = 0.1;
+
+  private static final long MAX_REPLY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The workers of a process share readings, because the kernel visits every thread for one. */
+  private static final Supplier<Long> PROCESS_CPU_NANOS =
+      Suppliers.memoizeWithExpiration(
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
+          Duration.ofMillis(20));
+
+  private final AtomicLong finishedScanCount = new AtomicLong();
 
   private final ShardOwnership ownership;
   private final Task.Resources resources;
@@ -63,7 +81,13 @@ public final class Worker implements AutoCloseable {
             scans,
             rpc,
             outputs,
-            new SchedulingPolicy(node.coreCount(), scanThreads, driverThreads),
+            new SchedulingPolicy(
+                node.coreCount(),
+                scanThreads,
+                driverThreads,
+                ownership::isLoading,
+                System::nanoTime,
+                PROCESS_CPU_NANOS::get),
             new SharedScans(
                 node.coreCount(),
                 memory.getCapacityBytes() / 2,
@@ -75,18 +99,22 @@ public final class Worker implements AutoCloseable {
         .gauge("loglake.query.tasks", resources.policy(), SchedulingPolicy::getTaskCount);
     node.meterRegistry()
         .gauge(
+            "loglake.query.limited.tasks",
+            resources.policy(),
+            SchedulingPolicy::getLimitedTaskCount);
+    node.meterRegistry()
+        .gauge(
+            "loglake.query.row.cpu.seconds",
+            resources.policy(),
+            policy -> policy.getCpuNanosPerRow() / 1e9);
+    node.meterRegistry()
+        .gauge(
             "loglake.query.sharing.scans",
             resources.sharedScans(),
             shared -> shared.isSharing() ? 1 : 0);
     server.registerHandler(
-        Protocol.CHECK_STALL,
-        _ ->
-            CompletableFuture.completedFuture(
-                Json.encode(System.nanoTime() - lastScanNanos > STALL_NANOS)));
-    server.registerHandler(
-        Protocol.PING,
-        _ -> CompletableFuture.completedFuture(Json.encode(resources.policy().getTaskCount())));
-    server.registerHandler(Protocol.RUN_TASK, this::runTask);
+        Protocol.PING, _ -> CompletableFuture.completedFuture(Json.encode(measureLoad())));
+    server.registerCoalescingHandler(Protocol.RUN_TASK, this::runTask);
     server.registerHandler(
         Protocol.TAKE_LOAD,
         request ->
@@ -95,7 +123,7 @@ public final class Worker implements AutoCloseable {
   }
 
   /** Handles {@link Protocol#RUN_TASK}. Canceling the future cancels the task. */
-  public CompletableFuture<byte[]> runTask(byte[] message) {
+public CompletableFuture<byte[]> runTask(byte[] message, Coalescer coalescer) { long arrivalNanos = System.nanoTime();
     ByteBuffer frames = ByteBuffer.wrap(message);
     Task task = new Task(Protocol.readJson(frames, TaskRequest.class), resources);
     // Added before the check, so that a drain either sees the task or refuses it.
@@ -105,13 +133,15 @@ public final class Worker implements AutoCloseable {
       task.close();
       return CompletableFuture.failedFuture(createShutdownError());
     }
-    // The thread that completes the output or cancels the task also encodes the reply.
+    // The thread that completes the output also encodes its rows.
     CompletableFuture<Boolean> isComplete = task.getOutput().getReadableSignal();
     var _ = task.getAccount().getCancellation().thenAccept(isComplete::completeExceptionally);
     CompletableFuture<byte[]> response =
         isComplete
-            .thenApply(hasAllRows -> encodeOutput(task, hasAllRows))
-            .exceptionally(failure -> encodeFailure(task.getRequest(), task.getAccount(), failure));
+            .thenCompose(hasAllRows -> encodeOutput(task, arrivalNanos, hasAllRows, coalescer))
+            .exceptionally(
+                failure ->
+                    encodeFailure(task.getRequest(), arrivalNanos, task.getAccount(), failure));
     var _ =
         response.exceptionally(
             _ -> {
@@ -135,6 +165,16 @@ public final class Worker implements AutoCloseable {
   /** Lookups get platform threads, because virtual threads do not preempt each other. */
   public Executor getRequestThreads(TaskRequest request) {
     return request.isLookup() ? driverThreads : requestThreads;
+  }
+
+  public long estimateBacklogNanos() {
+    return measureLoad().backlogNanos();
+  }
+
+  private WorkerLoad measureLoad() {
+    return resources
+        .policy()
+        .measureLoad(ownership.hasCacheCapacity() && !resources.sharedScans().isSharing());
   }
 
   public HeldOutputs getOutputs() {
@@ -164,41 +204,65 @@ public final class Worker implements AutoCloseable {
 
   private Protocol.LoadReport takeLoadReport(Protocol.LoadRequest request) {
     resources.scans().addColumnsInUse(request.fieldIdsInUseByTable());
-    Map<Long, Long> report = Map.copyOf(resources.busyNanosByTable());
-    report.forEach(
-        (tableId, reportedNanos) ->
-            resources
-                .busyNanosByTable()
-                .computeIfPresent(
-                    tableId,
-                    (_, nanos) -> nanos.equals(reportedNanos) ? null : nanos - reportedNanos));
+    Map<Long, TableLoad> report = new HashMap<>();
+    for (Long tableId : resources.loadByTable().keySet()) {
+      report.compute(tableId, (_, _) -> resources.loadByTable().remove(tableId));
+    }
     return new Protocol.LoadReport(
-        report, resources.scans().isWarm(), resources.scans().getColumnsInUse());
+        report,
+        resources.scans().isWarm(),
+        resources.scans().getColumnsInUse(),
+        resources.policy().getTaskCount(),
+        finishedScanCount.getAndSet(0));
   }
 
-  private byte[] encodeOutput(Task task, boolean isComplete) {
+  private CompletableFuture<byte[]> encodeOutput(
+      Task task, long arrivalNanos, boolean isComplete, Coalescer coalescer) {
     if (!task.getRequest().isLookup()) {
-      lastScanNanos = System.nanoTime();
+      finishedScanCount.incrementAndGet();
+      ownership.recordScan(task.getRequest().tableId(), task.getRequest().shards());
     }
     TaskOutput output =
         outputs.publishBuffer(task.getRequest(), task.getAccount(), task.getOutput(), isComplete);
-    return encodeResponse(task.getRequest(), task.getAccount(), output, null);
+    boolean canDefer =
+        isComplete
+            && !task.getRequest().isLookup()
+            && output.rows().length <= Coalescer.MAX_MESSAGE_BYTES;
+    // The header is encoded after the delay, so that its load is current and the delay does not
+    // count as round-trip time.
+    return CompletableFuture.supplyAsync(
+        () -> encodeResponse(task.getRequest(), arrivalNanos, task.getAccount(), output, null),
+        coalescer.createExecutor(canDefer ? computeReplyDelayNanos(arrivalNanos) : 0));
+  }
+
+  private long computeReplyDelayNanos(long arrivalNanos) {
+    long queueNanos = Math.min(System.nanoTime() - arrivalNanos, estimateBacklogNanos());
+    return Math.min(MAX_REPLY_DELAY_NANOS, (long) (REPLY_DELAY_SHARE * queueNanos));
   }
 
   /** Encodes the reply to {@code request}, with the counters of {@code account}. */
   public byte[] encodeResponse(
       TaskRequest request,
+      long arrivalNanos,
       QueryAccount account,
       TaskOutput output,
       Protocol.@Nullable GroupReport group) {
     return Protocol.encodeMessage(
         new TaskResponse(
-            null, output.locations(), account.getCounts(), measureLoad(request), group),
+            null,
+            output.locations(),
+            account.getCounts(),
+            measureLoad(),
+            ownership.getWarmStandbyIds(request.tableId()),
+            System.nanoTime() - arrivalNanos,
+            account.getExcessNanos(),
+            group),
         output.encodeFrames());
   }
 
   /** Closes {@code account} and encodes the reply to a request that has failed. */
-  public byte[] encodeFailure(TaskRequest request, QueryAccount account, Throwable failure) {
+  public byte[] encodeFailure(
+      TaskRequest request, long arrivalNanos, QueryAccount account, Throwable failure) {
     account.close();
     LogLakeException cause = LogLakeException.from(failure);
     return Protocol.encodeMessage(
@@ -206,17 +270,15 @@ public final class Worker implements AutoCloseable {
             new Protocol.Failure(cause.getErrorCode(), String.valueOf(cause.getMessage())),
             List.of(),
             account.getCounts(),
-            measureLoad(request),
+            measureLoad(),
+            ownership.getWarmStandbyIds(request.tableId()),
+            System.nanoTime() - arrivalNanos,
+            account.getExcessNanos(),
             null),
         List.of());
   }
 
-  private WorkerLoad measureLoad(TaskRequest request) {
-    return new WorkerLoad(
-        resources.policy().getTaskCount(), ownership.getWarmStandbyIds(request.tableId()));
-  }
-
-  /** Fails the remaining tasks with an error that their coordinators retry on another worker. */
+/** Fails the remaining tasks with an error that their coordinators retry on another worker. */
   @Override
   public void close() {
     startDraining();

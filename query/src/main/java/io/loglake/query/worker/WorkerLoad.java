@@ -1,29 +1,23 @@
 package io.loglake.query.worker;
 
-import io.loglake.core.table.Shard;
-import java.util.Set;
-
 /**
- * What a worker tells coordinators with each reply.
+ * What a worker tells its peers with each reply.
  *
- * @param taskCount the queued and running tasks
- * @param warmStandbyIds the {@link Shard#getId ids} of the standby shards that it has in memory
+ * @param backlogNanos the expected time to finish its queued and running scans
+ * @param nanosPerRow the time for which its recent scans held a core, or 0 if there were too few
+ * @param hasQueue whether it has more tasks than cores
+ * @param isStalled whether it has scans and none has run lately
+ * @param acceptsColdShards whether it has begun to finish scans, and its own shards are loaded and
+ *     fit its memory
+ * @param isLoading whether its backlog is due to shards that it is loading, which another node
+ *     would have to load too
  */
-public record WorkerLoad(int taskCount, Set<Long> warmStandbyIds) {
-  /** Queues that differ by fewer tasks than this are equal. */
-  private static final int MIN_TASK_COUNT_DIFFERENCE = 8;
-
-  /** A standby takes all tasks once its queue is shorter than the owner's by this share. */
-  private static final double FULL_DIVERSION_SHARE = 0.75;
-
-  /**
-   * Returns the share of the tasks for {@code shard} that should go from this owner to {@code
-   * standby}. It is proportional, because coordinators that all switch on old reports oscillate.
-   */
-  public double computeDivertedShare(Shard shard, WorkerLoad standby) {
-    int excessTaskCount = taskCount - standby.taskCount - MIN_TASK_COUNT_DIFFERENCE;
-    return excessTaskCount > 0 && standby.warmStandbyIds.contains(shard.getId())
-        ? Math.min(1, excessTaskCount / (FULL_DIVERSION_SHARE * taskCount))
-        : 0;
-  }
+public record WorkerLoad(
+    long backlogNanos,
+    double nanosPerRow,
+    boolean hasQueue,
+    boolean isStalled,
+    boolean acceptsColdShards,
+    boolean isLoading) {
+  public static final WorkerLoad IDLE = new WorkerLoad(0, 0, false, false, false, false);
 }

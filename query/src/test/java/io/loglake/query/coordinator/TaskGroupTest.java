@@ -9,12 +9,14 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.memory.MemoryPool;
+import io.loglake.query.routing.WorkerMonitor;
+import io.loglake.query.routing.WorkerRouter;
 import io.loglake.query.worker.QueryAccount;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,9 @@ class TaskGroupTest {
   private static final List<Integer> UNITS = List.of(0, 1, 2, 3, 4, 5);
   private static final LogLakeException UNREACHABLE =
       new LogLakeException(ErrorCode.UNAVAILABLE, "unreachable");
+
+  private final WorkerMonitor monitor =
+      new WorkerMonitor((_, _, _, _) -> new CompletableFuture<>(), () -> 0);
 
   @Test
   void runsTheUnitsOfAFailedNodeElsewhere() {
@@ -63,6 +68,25 @@ class TaskGroupTest {
                         ? new CompletableFuture<>()
                         : CompletableFuture.completedFuture(result)))
         .containsExactly(0);
+}
+
+@Test
+  void hedgesABackupWhoseNodeIsUnhealthy() {
+    monitor.recordFailure("b");
+    List<CompletableFuture<TaskResult>> stalledTasks = new ArrayList<>();
+
+    List<Integer> units =
+        runUnits(
+            (node, result) -> {
+              if (node.equals("c") || result.rows().getFirst().rowCount() != 0) {
+                return CompletableFuture.completedFuture(result);
+              }
+              stalledTasks.add(new CompletableFuture<>());
+              return stalledTasks.getLast();
+            });
+
+    assertThat(units).isEqualTo(UNITS);
+    assertThat(stalledTasks).hasSize(2).allMatch(CompletableFuture::isCancelled);
   }
 
   @Test
@@ -91,12 +115,12 @@ class TaskGroupTest {
   /**
    * Returns the sorted units of all results. Each unit is reported as the row count of one batch.
    */
-  private static List<Integer> runUnits(
+  private List<Integer> runUnits(
       BiFunction<String, TaskResult, CompletableFuture<TaskResult>> respond) {
     return runUnits(UNITS, respond);
   }
 
-  private static List<Integer> runUnits(
+  private List<Integer> runUnits(
       List<Integer> allUnits,
       BiFunction<String, TaskResult, CompletableFuture<TaskResult>> respond) {
     TaskGroup.Transport<Integer> transport =
@@ -109,6 +133,12 @@ class TaskGroupTest {
           }
 
           @Override
+          public NodeInfo selectHedgeNode(
+              Integer unit, NodeInfo lateNode, Set<String> excludedNodeIds) {
+            return selectNode(unit, excludedNodeIds);
+          }
+
+          @Override
           public CompletableFuture<TaskResult> runTask(
               NodeInfo node, List<Integer> units, int taskCount) {
             return respond.apply(
@@ -117,8 +147,11 @@ class TaskGroupTest {
           }
         };
     return new TaskGroup<>(
-            transport, new QueryAccount(new MemoryPool(1, 1)), new Semaphore(1), _ -> true)
-        .runUnits(allUnits).stream()
+            transport,
+            new QueryAccount(new MemoryPool(1, 1)),
+            new HedgeBudget(),
+            new WorkerRouter(NODES.getFirst(), () -> NODES, monitor))
+        .runUnits(allUnits, new CompletableFuture<>()).stream()
             .flatMap(result -> result.rows().stream())
             .map(Batch::rowCount)
             .sorted()

@@ -16,28 +16,28 @@ class CpuSchedulerTest {
   void runsTheEarliestDeadlineFirstWhileADriverWaitsForIo() throws InterruptedException {
     List<String> events = new CopyOnWriteArrayList<>();
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      CpuScheduler scheduler = new CpuScheduler(1, 0, threads);
+      CpuScheduler scheduler = new CpuScheduler(1, 0, threads, () -> List.of(Priority.Level.values()));
       Semaphore isQueued = new Semaphore(0);
       Semaphore isIoDone = new Semaphore(0);
       CountDownLatch isFinished = new CountDownLatch(1);
       scheduler.submit(
-          0,
+          new Priority(Priority.Level.REGULAR, 0),
           () -> {
             isQueued.acquireUninterruptibly();
             events.add("before I/O");
             scheduler.releaseCore(true);
             isIoDone.acquireUninterruptibly();
-            scheduler.acquireCore(0, true);
+            scheduler.acquireCore(new Priority(Priority.Level.REGULAR, 0), true);
             events.add("after I/O");
             isFinished.countDown();
           });
       scheduler.submit(
-          20,
+          new Priority(Priority.Level.REGULAR, 20),
           () -> {
             isIoDone.release();
             events.add("late");
           });
-      scheduler.submit(10, () -> events.add("early"));
+      scheduler.submit(new Priority(Priority.Level.REGULAR, 10), () -> events.add("early"));
       isQueued.release();
 
       assertThat(isFinished.await(30, TimeUnit.SECONDS)).isTrue();

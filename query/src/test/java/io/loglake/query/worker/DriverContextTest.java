@@ -25,12 +25,12 @@ class DriverContextTest {
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void boundsSuspendedBatchesAndStillStartsEveryDriver() throws InterruptedException {
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      SchedulingPolicy policy = new SchedulingPolicy(1, threads, threads);
+      SchedulingPolicy policy = new SchedulingPolicy(1, threads, threads, () -> false, System::nanoTime, () -> 0);
       for (int index = 0; index < DRIVER_COUNT; index++) {
-        SchedulingPolicy.TaskSchedule schedule = policy.openSchedule(System.nanoTime(), false);
+        SchedulingPolicy.TaskSchedule schedule = policy.openSchedule(System.nanoTime(), 0, false, CostHistory.CostClass.UNKNOWN);
         DriverContext context =
             new DriverContext(new QueryAccount(new MemoryPool(0, 0)), schedule, 0);
-        schedule.getScheduler().submit(schedule.getDeadlineNanos(), () -> runDriver(context));
+        schedule.getScheduler().submit(schedule.getPriority(), () -> runDriver(context));
       }
       unstartedDrivers.await();
     }

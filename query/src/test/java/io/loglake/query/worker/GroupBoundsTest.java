@@ -45,7 +45,7 @@ class GroupBoundsTest {
                         Optional.ofNullable(row.get(0)), (Double) row.get(1), Double::sum));
         parts.add(summarizeRows(rows, ranking));
       }
-      combined.add(GroupBounds.addBounds(parts, KEY_TYPES, ranking.getBoundCount(), CONTEXT));
+      combined.add(GroupBounds.addBounds(parts, KEY_TYPES, ranking.getBoundCount(false), CONTEXT));
     }
 
     GroupBounds bounds =
@@ -57,6 +57,23 @@ class GroupBoundsTest {
         (key, sum) ->
             assertThat(sum)
                 .isLessThanOrEqualTo(bounds.threshold() + excessByKey.getOrDefault(key, 0.0)));
+  }
+
+  @Test
+  void listsTheLargestOfManyGroupsExactly() {
+    Ranking ranking = createRanking(false);
+    // Key k has two rows, whose sum is 2 * (1,000,000 / k).
+    List<List<Object>> rows =
+        LongStream.range(2, 100_000)
+            .mapToObj(row -> List.<Object>of(row / 2, (double) (1_000_000 / (row / 2))))
+            .toList();
+
+    GroupBounds bounds = summarizeRows(rows, ranking);
+
+    assertThat(bounds.threshold()).isEqualTo(2 * (1_000_000 / (ranking.getBoundCount(false) + 1)));
+    assertThat(readExcesses(bounds))
+        .hasSize(ranking.getBoundCount(false))
+        .containsEntry(Optional.of(1L), 2_000_000 - bounds.threshold());
   }
 
   @Test
@@ -117,12 +134,15 @@ class GroupBoundsTest {
   }
 
   private static Ranking createRanking(boolean isNullGreatest) {
-    return new Ranking(KEY_TYPES, new AggregateSplit.Measure(1, false), isNullGreatest, 3);
+    return new Ranking(KEY_TYPES, new AggregateSplit.Measure(1, false), isNullGreatest, null, 3);
   }
 
   private static GroupBounds summarizeRows(List<List<Object>> rows, Ranking ranking) {
     return GroupBounds.summarizeRows(
-        List.of(Vectors.createBatch(ROW_TYPES, rows)), ranking, CONTEXT);
+        List.of(Vectors.createBatch(ROW_TYPES, rows)),
+        ranking,
+        ranking.getBoundCount(false),
+        CONTEXT);
   }
 
   private static Map<Optional<Object>, Double> readExcesses(GroupBounds bounds) {

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Runs tasks over three shards on one core, which is the test's thread. */
@@ -27,7 +27,8 @@ class SharedScansTest {
   private static final long MAX_RESULT_BYTES = 1000;
 
   private final Deque<Runnable> threads = new ArrayDeque<>();
-  private final SchedulingPolicy policy = new SchedulingPolicy(1, threads::add, threads::add);
+  private final SchedulingPolicy policy =
+      new SchedulingPolicy(1, threads::add, threads::add, () -> false, () -> 0, () -> 0);
   private final AtomicLong missNanos = new AtomicLong();
   private final Set<Shard> retainedShards = new HashSet<>();
   private final SharedScans sharedScans =
@@ -44,6 +45,13 @@ class SharedScansTest {
   private final List<String> events = new ArrayList<>();
 
   private long arrivalNanos;
+  private ShardQueue.PassMembership currentMembership;
+
+  @BeforeEach
+  void startSharing() {
+    missNanos.set(TimeUnit.MILLISECONDS.toNanos(100));
+    sharedScans.updateOrder(0);
+  }
 
   @Test
   void keepsArrivalOrderAndGroupsWhileTheCacheIsWarm() {
@@ -124,6 +132,78 @@ class SharedScansTest {
     assertThat(retainedShards).isEmpty();
   }
 
+  @Test
+  void opensAtMostTwoPassesWhileStepsWaitForLoads() {
+    startTask(
+        "a",
+        0,
+        shards -> {
+          if (shards.contains(SHARDS.getFirst())) {
+            runOtherTasks();
+          }
+          return true;
+        });
+    startTasks("b");
+    runThreads();
+    assertThat(events).containsExactly("a0", "b0", "b1", "a1", "a2", "a", "b2", "b");
+  }
+
+  @Test
+  void finishesOtherTasksWhileADetachedStepIsBlocked() {
+    startTask(
+        "a",
+        0,
+        shards -> {
+          if (shards.contains(SHARDS.getFirst())) {
+            currentMembership.detachAction().run();
+            runOtherTasks();
+            assertThat(retainedShards).isEmpty();
+          }
+          return true;
+        });
+    startTasks("b");
+    runThreads();
+    assertThat(events).containsExactly("a0", "b0", "b1", "b2", "b", "a1", "a2", "a");
+  }
+
+  @Test
+  void opensThePassOfAnOlderQueryBeforeTheEndOfTheCycle() {
+    List<ShardPass> passes = new ArrayList<>();
+    ShardQueue newer = createIdleQueue();
+    ShardQueue older = createIdleQueue();
+    for (int index = 0; index < 12; index++) {
+      passes.add(sharedScans.findPass(new SharedScans.TableShard(index, SHARDS.getFirst()), 100));
+      passes.getLast().addMember(newer, 100);
+    }
+    passes.getLast().addMember(older, 0);
+
+    sharedScans.leavePass(passes.getFirst(), newer);
+    assertThat(passes.getLast().isOpen()).isFalse();
+
+    passes.subList(1, 4).forEach(pass -> sharedScans.leavePass(pass, newer));
+    assertThat(passes.getLast().isOpen()).isTrue();
+    assertThat(passes.subList(5, 11)).noneMatch(ShardPass::isOpen);
+  }
+
+  private ShardQueue createIdleQueue() {
+    return new ShardQueue(
+        sharedScans,
+        policy.openSchedule(0, 0, false, CostHistory.CostClass.ORDINARY),
+        1,
+        List.of(),
+        1,
+        null);
+  }
+
+  /** Suspends the calling step until no other step can run. */
+  private void runOtherTasks() {
+    CpuScheduler scheduler =
+        policy.openSchedule(0, 0, false, CostHistory.CostClass.ORDINARY).getScheduler();
+    scheduler.releaseCore(true);
+    runThreads();
+    scheduler.acquireCore(new Priority(Priority.Level.REGULAR, 0), true);
+  }
+
   private void startTaskWithSuccessors(int successorCount) {
     AtomicBoolean needsSuccessor = new AtomicBoolean(successorCount > 0);
     startTask(
@@ -148,7 +228,9 @@ class SharedScansTest {
           private long resultBytes;
 
           @Override
-          public ShardQueue.StepResult runStep(List<Shard> shards, OptionalLong deadlineNanos) {
+          public ShardQueue.StepResult runStep(
+              List<Shard> shards, ShardQueue.PassMembership membership) {
+            currentMembership = membership;
             events.add(
                 shards.stream()
                     .map(shard -> String.valueOf(SHARDS.indexOf(shard)))
@@ -164,7 +246,7 @@ class SharedScansTest {
         };
     new ShardQueue(
             sharedScans,
-            policy.openSchedule(arrivalNanos++, false),
+            policy.openSchedule(arrivalNanos++, 0, false, CostHistory.CostClass.ORDINARY),
             1,
             List.of(SHARDS.subList(0, 2), SHARDS.subList(2, 3)),
             1,

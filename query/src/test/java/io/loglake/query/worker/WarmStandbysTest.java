@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Shard;
+import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.worker.WarmStandbys.CacheState;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WarmStandbysTest {
@@ -17,38 +18,71 @@ class WarmStandbysTest {
   private final WarmStandbys standbys = new WarmStandbys();
 
   @Test
-  void advertisesAShardOnlyOnceItIsLoaded() {
-    assertThat(standbys.updateShards(CANDIDATES, new CacheState(true, 0.4, 0.1)))
+  void replacesAnUnusedShardWithOneInUse() {
+    WarmStandbys node = new WarmStandbys();
+    assertThat(
+            node.updateShards(
+                List.of(FIRST), List.of(), new WarmStandbys.CacheState(true, 0.5, 0.1), 1))
         .containsExactly(FIRST);
-    assertThat(standbys.updateShards(CANDIDATES, new CacheState(false, 0.45, 0.1)))
+    assertThat(
+            node.updateShards(
+                List.of(FIRST), List.of(SECOND), new WarmStandbys.CacheState(false, 0.99, 0.1), 8))
+        .containsExactly(SECOND);
+    assertThat(node.getLoadedShardIds()).containsExactly(SECOND.getId());
+  }
+
+  @Test
+  void listsTheShardsOfAllOwnersInTurn() {
+    List<ShardLayout.Entry> entries =
+        IntStream.range(0, 5)
+            .mapToObj(
+                index ->
+                    new ShardLayout.Entry(
+                        Shard.of(new BucketRange(index, index + 1)),
+                        List.of("owner-" + index / 2, index < 4 ? "self" : "other"),
+                        ""))
+            .toList();
+    assertThat(WarmStandbys.listCandidates(entries, "self"))
+        .map(shard -> shard.buckets().start())
+        .containsExactly(0, 2, 1, 3);
+  }
+
+  @Test
+  void advertisesAShardOnlyOnceItIsLoaded() {
+    assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(true, 0.4, 0.1), 1))
+        .containsExactly(FIRST);
+    assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(false, 0.45, 0.1), 1))
         .containsExactly(FIRST);
     assertThat(standbys.getLoadedShardIds()).isEmpty();
 
-    assertThat(standbys.updateShards(CANDIDATES, new CacheState(true, 0.5, 0.1)))
+    assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(true, 0.5, 0.1), 1))
         .isEqualTo(CANDIDATES);
     assertThat(standbys.getLoadedShardIds()).containsExactly(FIRST.getId());
   }
 
   @Test
-  void usesOnlySpareMemory() {
-    assertThat(standbys.updateShards(CANDIDATES, new CacheState(true, 0, 0))).isEmpty();
-    assertThat(standbys.updateShards(CANDIDATES, new CacheState(true, 0.6, 0.1)))
-        .containsExactly(FIRST);
-    assertThat(standbys.updateShards(CANDIDATES, new CacheState(true, 0.8, 0.1)))
-        .containsExactly(FIRST);
-
-    assertThat(standbys.updateShards(CANDIDATES, new CacheState(true, 0.98, 0.1))).isEmpty();
-    assertThat(standbys.getLoadedShardIds()).isEmpty();
+  void addsShardsLessOftenWhileScansAreSlow() {
+    assertThat(
+            IntStream.range(0, 8)
+                .map(
+                    _ ->
+                        standbys
+                            .updateShards(CANDIDATES, List.of(), new CacheState(true, 0.4, 0.1), 4)
+                            .size()))
+        .containsExactly(0, 0, 0, 1, 1, 1, 1, 2);
   }
 
   @Test
-  void divertsTasksInProportionToTheQueuesAndOnlyToAWarmStandby() {
-    WorkerLoad owner = new WorkerLoad(200, Set.of());
-    Set<Long> warmIds = Set.of(FIRST.getId());
+  void usesOnlySpareMemory() {
+    assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(true, 0, 0), 1))
+        .isEmpty();
+    assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(true, 0.6, 0.1), 1))
+        .containsExactly(FIRST);
+    assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(true, 0.8, 0.1), 1))
+        .containsExactly(FIRST);
 
-    assertThat(owner.computeDivertedShare(FIRST, new WorkerLoad(195, warmIds))).isZero();
-    assertThat(owner.computeDivertedShare(FIRST, new WorkerLoad(117, warmIds))).isEqualTo(0.5);
-    assertThat(owner.computeDivertedShare(FIRST, new WorkerLoad(0, warmIds))).isOne();
-    assertThat(owner.computeDivertedShare(SECOND, new WorkerLoad(0, warmIds))).isZero();
+    assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(true, 0.98, 0.1), 1))
+        .isEmpty();
+    assertThat(standbys.getLoadedShardIds()).isEmpty();
   }
 }

@@ -1,0 +1,2 @@
+/** Runs the stages of a query: sends, retries and hedges tasks, and combines their results. */
+package io.loglake.query.coordinator;

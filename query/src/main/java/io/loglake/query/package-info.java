@@ -1,0 +1,2 @@
+/** Distributed query execution. {@link io.loglake.query.QueryService} is the entry point. */
+package io.loglake.query;

@@ -1,0 +1,2 @@
+/** Divides a physical plan into stages, and decides where each runs. */
+package io.loglake.query.plan;

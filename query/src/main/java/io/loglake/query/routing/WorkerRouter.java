@@ -1,0 +1,240 @@
+package io.loglake.query.routing;
+
+import io.loglake.rpc.RpcMethod;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.loglake.core.cluster.Membership;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.table.Shard;
+import io.loglake.query.layout.LayoutReader;
+import io.loglake.query.layout.ShardLayout;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the worker for each shard of a task. Thread-safe. */
+public final class WorkerRouter {
+  /** Backlogs that differ by less than this are equal. */
+  private static final long MIN_BACKLOG_DIFFERENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /**
+   * A standby takes all shards once its backlog is shorter than the owner's by this share of the
+   * longest one, and below that a proportional part, because senders that all switch on old reports
+   * oscillate.
+   */
+  private static final double FULL_DIVERSION_SHARE = 0.2;
+
+  /** The shards of an overloaded node go to cold candidates one by one, between these times. */
+  private static final double FIRST_MOVE_NANOS = 8e9;
+
+  private static final double LAST_MOVE_NANOS = 56e9;
+
+  /** Exceeds the ratio of backlogs that diversion leaves, so a steady load has no hedges. */
+  private static final double MIN_HEDGE_BACKLOG_RATIO = 1.6;
+
+  private final NodeInfo self;
+  private final Membership membership;
+  private final WorkerMonitor monitor;
+  private volatile View view = new View(List.of(), Map.of(), Map.of());
+
+  public WorkerRouter(NodeInfo self, Membership membership, WorkerMonitor monitor) {
+    this.self = self;
+    this.membership = membership;
+    this.monitor = monitor;
+  }
+
+  public String getLocalNodeId() {
+    return self.nodeId();
+  }
+
+  public WorkerMonitor getMonitor() {
+    return monitor;
+  }
+
+  /** Calls the worker at {@code address}, and avoids it for a while if it is unreachable. */
+public CompletableFuture<byte[]> callWorker(String address, RpcMethod method, byte[] request, Duration timeout) { return monitor.callNode(() -> findWorkerId(address), address, method, request, timeout); }
+
+/** Returns the first healthy candidate, else another node, or null if all are excluded. */
+  public @Nullable NodeInfo selectLookupNode(ShardLayout.Entry entry, Set<String> excludedNodeIds) {
+    List<NodeInfo> candidates = listCandidates(entry, excludedNodeIds);
+    return candidates.isEmpty()
+        ? selectFallback(entry, excludedNodeIds)
+        : preferHealthy(candidates).getFirst();
+  }
+
+  /**
+   * Returns the first usable candidate, or a later one that is better connected or has a shorter
+   * backlog, else another node, or null if all are excluded.
+   */
+  public @Nullable NodeInfo selectScanNode(
+      long tableId, ShardLayout.Entry entry, Set<String> excludedNodeIds) {
+    List<NodeInfo> candidates = listCandidates(entry, excludedNodeIds);
+    if (candidates.isEmpty()) {
+      return selectFallback(entry, excludedNodeIds);
+    }
+    NodeInfo selected = candidates.getFirst();
+
+    for (NodeInfo candidate : candidates.subList(1, candidates.size())) {
+      Peer source = getPeer(selected);
+      Peer target = getPeer(candidate);
+      if (shouldDivert(entry.shard(), source, target)
+          && (isWarm(candidate, tableId, entry) || justifiesLoad(entry.shard(), source, target))) {
+        selected = candidate;
+      }
+    }
+    return selected;
+  }
+
+  /** Returns the candidate that should also get a scan that is late on {@code lateNode}, if any. */
+  public @Nullable NodeInfo selectHedgeNode(
+      long tableId,
+      ShardLayout.Entry entry,
+      NodeInfo lateNode,
+      boolean isLookup,
+      Set<String> excludedNodeIds) {
+    Peer source = getPeer(lateNode);
+    return listCandidates(entry, excludedNodeIds).stream()
+        .filter(node -> monitor.isHealthy(node.nodeId()))
+        .filter(
+            node ->
+                isWarm(node, tableId, entry)
+                    || (monitor.isFaulty(source)
+                        && justifiesLoad(entry.shard(), source, getPeer(node))))
+        .filter(
+            node ->
+                !monitor.isHealthy(lateNode.nodeId())
+                    || (source.getLoad().hasQueue()
+                        && (isLookup
+                            || source.estimateBacklogNanos()
+                                > MIN_HEDGE_BACKLOG_RATIO * estimateBacklogNanos(node)
+                                    + MIN_BACKLOG_DIFFERENCE_NANOS)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  public long estimateBacklogNanos(NodeInfo node) {
+    return getPeer(node).estimateBacklogNanos();
+  }
+
+  /** Returns the usable workers, or this node if there is none and it is not excluded. */
+  public List<NodeInfo> findWorkers(Set<String> excludedNodeIds) {
+    List<NodeInfo> workers =
+        getWorkers().values().stream()
+            .filter(worker -> isUsable(worker.nodeId(), excludedNodeIds))
+            .toList();
+    return workers.isEmpty() && !excludedNodeIds.contains(self.nodeId()) ? List.of(self) : workers;
+  }
+
+  /** Returns the healthy ones of {@code nodes}, or all if there is none. */
+  public List<NodeInfo> preferHealthy(List<NodeInfo> nodes) {
+    List<NodeInfo> healthy =
+        nodes.stream().filter(node -> monitor.isHealthy(node.nodeId())).toList();
+    return healthy.isEmpty() ? nodes : healthy;
+  }
+
+  /** Returns the query nodes that the catalog lists as up, by id. */
+  public Map<String, NodeInfo> getWorkers() {
+    return getView().workerById;
+  }
+
+  Optional<String> findWorkerId(String address) {
+    return Optional.ofNullable(getView().workerIdByAddress.get(address));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Membership returns a new list only when a node changes.
+  private View getView() {
+    List<NodeInfo> nodes = membership.getNodes();
+    View current = view;
+    if (current.nodes != nodes) {
+      List<NodeInfo> workers = LayoutReader.findLiveWorkers(nodes);
+      current =
+          new View(
+              nodes,
+              workers.stream().collect(Collectors.toMap(NodeInfo::nodeId, worker -> worker)),
+              workers.stream()
+                  .collect(
+                      Collectors.toMap(
+                          NodeInfo::rpcAddress, NodeInfo::nodeId, (first, _) -> first)));
+      view = current;
+    }
+    return current;
+  }
+
+  /** Returns those of {@code nodeIds} that are up, not suspected and not excluded. */
+  Stream<NodeInfo> streamUsable(List<String> nodeIds, Set<String> excludedNodeIds) {
+    Map<String, NodeInfo> workers = getWorkers();
+    return nodeIds.stream()
+        .filter(nodeId -> workers.containsKey(nodeId) && isUsable(nodeId, excludedNodeIds))
+        .map(workers::get);
+  }
+
+  private List<NodeInfo> listCandidates(ShardLayout.Entry entry, Set<String> excludedNodeIds) {
+    return streamUsable(entry.candidates(), excludedNodeIds).toList();
+  }
+
+  private @Nullable NodeInfo selectFallback(ShardLayout.Entry entry, Set<String> excludedNodeIds) {
+    List<NodeInfo> workers = findWorkers(excludedNodeIds);
+    return workers.isEmpty() ? null : LayoutReader.selectFallback(entry.shard(), workers);
+  }
+
+  private boolean shouldDivert(Shard shard, Peer source, Peer target) {
+    if (isUnresponsive(source) != isUnresponsive(target)) {
+      return isUnresponsive(source);
+    }
+    long sourceNanos = source.estimateBacklogNanos();
+
+    return sourceNanos - target.estimateBacklogNanos()
+        > MIN_BACKLOG_DIFFERENCE_NANOS
+            + computeFraction(shard)
+                * FULL_DIVERSION_SHARE
+                * Math.max(sourceNanos, monitor.getMaxBacklogNanos());
+  }
+
+  /**
+   * Orders the shards alike on all senders, so that few move and need a second copy of their
+   * indexes.
+   */
+  private static double computeFraction(Shard shard) {
+    return (HashCommon.murmurHash3(shard.getId()) & 0xFFFF) / 65_536.0;
+  }
+
+  private static boolean isUnresponsive(Peer peer) {
+    return peer.isDegraded() || peer.getLoad().isStalled();
+  }
+
+  /** Returns whether {@code target} should load {@code shard} to relieve {@code source}. */
+  private boolean justifiesLoad(Shard shard, Peer source, Peer target) {
+    boolean canHelp = target.getLoad().acceptsColdShards() && !source.getLoad().isLoading();
+    if (monitor.isFaulty(target) || !(canHelp || source.isPersistentlyDegraded())) {
+      return false;
+    }
+    return monitor.isFaulty(source)
+        || (WorkerMonitor.isFarLonger(source.estimateBacklogNanos(), target.estimateBacklogNanos())
+            && source.getOverloadNanos()
+                > FIRST_MOVE_NANOS + computeFraction(shard) * (LAST_MOVE_NANOS - FIRST_MOVE_NANOS));
+  }
+
+  private boolean isWarm(NodeInfo node, long tableId, ShardLayout.Entry entry) {
+    return node.nodeId().equals(entry.owner())
+        || getPeer(node).hasWarmStandby(tableId, entry.shard());
+  }
+
+  private boolean isUsable(String nodeId, Set<String> excludedNodeIds) {
+    return !excludedNodeIds.contains(nodeId) && !monitor.isSuspected(nodeId);
+  }
+
+  private Peer getPeer(NodeInfo node) {
+    return monitor.getPeer(node.nodeId());
+  }
+
+  private record View(
+      List<NodeInfo> nodes,
+      Map<String, NodeInfo> workerById,
+      Map<String, String> workerIdByAddress) {}
+}
