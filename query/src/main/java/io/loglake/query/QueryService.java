@@ -89,7 +89,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
           .toList();
 
   private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
-  private static final double QUERY_HEAP_SHARE = 0.5;
+  private static final double QUERY_HEAP_SHARE = 0.5; private static final double MIN_QUERY_HEAP_SHARE = 0.2;
 
   /** Queries and the cache together. The rest is for metadata, messages and garbage. */
   private static final double RESERVABLE_HEAP_SHARE = 0.8;
@@ -181,9 +181,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
   private void resizeMemoryPool() {
     memory.setCapacityBytes(
         (long)
-            Math.min(
-                QUERY_HEAP_SHARE * heapBytes,
-                RESERVABLE_HEAP_SHARE * heapBytes - scans.getCacheHeapBytes()));
+            Math.clamp(RESERVABLE_HEAP_SHARE * heapBytes - scans.getCacheHeapBytes(), MIN_QUERY_HEAP_SHARE * heapBytes, QUERY_HEAP_SHARE * heapBytes));
   }
 
   public static QueryService start(

@@ -21,7 +21,7 @@ public final class MemoryPool {
   private static final long MAX_SMALL_STATEMENT_BYTES = 64 << 10;
 
   private final long queryLimitBytes;
-  private final long requestLimitBytes;
+  
   private final SpillDisk spillDisk;
   private final AtomicLong reservedBytes = new AtomicLong();
 
@@ -29,7 +29,7 @@ public final class MemoryPool {
   private final AtomicLong statementBytes = new AtomicLong();
 
   private final Map<String, AtomicLong> bytesByQuery = new MapMaker().weakValues().makeMap();
-  private final long capacityBytes;
+  private volatile long capacityBytes;
 
   /**
    * How far an owner may fill the pool while it is small, and afterward. The shares apply to the
@@ -38,7 +38,9 @@ public final class MemoryPool {
   public enum Priority {
     LOOKUP(16 << 20, 1, 0.8),
 
-    SCAN(2 << 20, 0.86, 0.8),
+    /** A scan of a session whose scans have been of ordinary cost. */
+ORDINARY_SCAN(64 << 20, 0.94, 0.8),
+SCAN(2 << 20, 0.86, 0.8),
     /** Statements and parameters, which must leave room for their own execution. */
     REQUEST(512 << 10, 0.96, 0.5),
     /** Named prepared statements, which stay while their connection is idle. */
@@ -56,9 +58,7 @@ public final class MemoryPool {
       this.largeShare = largeShare;
     }
 
-    public static Priority ofQuery(boolean isLookup) {
-      return isLookup ? LOOKUP : SCAN;
-    }
+    
   }
 
   public MemoryPool(long capacityBytes, long queryLimitBytes, Path spillDirectory) {
@@ -67,10 +67,9 @@ public final class MemoryPool {
 
   public MemoryPool(long capacityBytes, long queryLimitBytes, SpillDisk spillDisk) {
     this.capacityBytes = capacityBytes;
-    this.queryLimitBytes =
-        Math.min(queryLimitBytes, (long) (capacityBytes * Priority.SCAN.largeShare));
+    this.queryLimitBytes = queryLimitBytes;
     this.spillDisk = spillDisk;
-    requestLimitBytes = (long) (capacityBytes * Priority.REQUEST.largeShare);
+    
   }
 
   /** Creates a pool that spills to the system's temporary directory. */
@@ -82,7 +81,10 @@ public final class MemoryPool {
     return capacityBytes;
   }
 
-  public long getReservedBytes() {
+  /** Existing reservations stay valid. The limits of all owners follow, so that one which no longer fits spills or fails with {@code OUT_OF_MEMORY} instead of being told to retry. Prepared statements are not freed, so the capacity stays large enough for their share. */
+public void setCapacityBytes(long bytes) { capacityBytes = Math.max(bytes, (long) (statementBytes.get() / SMALL_STATEMENT_POOL_SHARE)); }
+
+public long getReservedBytes() {
     return reservedBytes.get();
   }
 
@@ -105,17 +107,17 @@ public final class MemoryPool {
 
   /** Returns an owner for the statements and parameters of one connection. */
   public Owner createRequestOwner() {
-    return new Owner(new AtomicLong(), Priority.REQUEST, requestLimitBytes);
+    return new Owner(new AtomicLong(), Priority.REQUEST, Long.MAX_VALUE);
   }
 
   /** Returns an owner for the named prepared statements of one connection. */
   public Owner createStatementOwner() {
-    return new Owner(new AtomicLong(), Priority.STATEMENT, requestLimitBytes);
+    return new Owner(new AtomicLong(), Priority.STATEMENT, Long.MAX_VALUE);
   }
 
   /** Returns an owner for the unsent rows of one connection. */
   public Owner createResponseOwner() {
-    return new Owner(new AtomicLong(), Priority.RESPONSE, requestLimitBytes);
+    return new Owner(new AtomicLong(), Priority.RESPONSE, Long.MAX_VALUE);
   }
 
   /** Returns what the largest query leaves for a row, if its batches take half of the rest. */
@@ -216,12 +218,9 @@ public final class MemoryPool {
     private final AtomicLong ownedBytes;
     private final AtomicLong batchReservedBytes = new AtomicLong();
     private final Priority priority;
-    private final long limitBytes;
+    private final long configuredLimitBytes;
 
-    private Owner(AtomicLong ownedBytes, Priority priority, long limitBytes) {
-      this.ownedBytes = ownedBytes;
-      this.priority = priority;
-      this.limitBytes = limitBytes;
+private Owner(AtomicLong ownedBytes, Priority priority, long configuredLimitBytes) { this.ownedBytes = ownedBytes; this.priority = priority; this.configuredLimitBytes = configuredLimitBytes;
     }
 
     /**
@@ -229,7 +228,7 @@ public final class MemoryPool {
      * the memory.
      */
     public void reserve(long bytes) {
-      long neededBytes = ownedBytes.get() + bytes;
+      long neededBytes = ownedBytes.get() + bytes; long limitBytes = getLimitBytes();
       if (neededBytes > limitBytes) {
         throw createLimitError(neededBytes, limitBytes);
       }
@@ -269,14 +268,15 @@ public final class MemoryPool {
     }
 
     public long getLimitBytes() {
-      return limitBytes;
+      // A result row is limited like a request.
+double share = (priority == Priority.RESPONSE ? Priority.REQUEST : priority).largeShare; return Math.min(configuredLimitBytes, (long) (capacityBytes * share));
     }
 
     /**
      * Returns whether this owner is past {@code limitShare} of its limit, or the pool nearly full.
      */
     public boolean isMemoryScarce(double limitShare) {
-      return ownedBytes.get() > limitShare * limitBytes
+      return ownedBytes.get() > limitShare * getLimitBytes()
           || reservedBytes.get() > computeMaxTotalBytes(SCARCE_POOL_SHARE);
     }
 
@@ -292,7 +292,7 @@ public final class MemoryPool {
           ? "The statements and parameters of one connection need too much memory"
           : "Query needs more memory on one node than %s allows"
               .formatted(
-                  limitBytes < queryLimitBytes ? "the user's MEMORY LIMIT" : "query.max_memory");
+                  configuredLimitBytes < queryLimitBytes && configuredLimitBytes == getLimitBytes() ? "the user's MEMORY LIMIT" : "query.max_memory");
     }
   }
 }

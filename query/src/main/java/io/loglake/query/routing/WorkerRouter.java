@@ -115,8 +115,9 @@ public CompletableFuture<byte[]> callWorker(String address, RpcMethod method, by
                                 > MIN_HEDGE_BACKLOG_RATIO * estimateBacklogNanos(node)
                                     + MIN_BACKLOG_DIFFERENCE_NANOS)))
         .findFirst()
-        .orElse(null);
-  }
+// A node that makes no progress is replaced by any other, at whatever cost in cache misses.
+.or(() -> source.getLoad().isStalled() || source.isPersistentlyDegraded() ? Optional.ofNullable(selectLookupNode(entry, excludedNodeIds)).filter(node -> monitor.isHealthy(node.nodeId())) : Optional.empty())
+.orElse(null); }
 
   public long estimateBacklogNanos(NodeInfo node) {
     return getPeer(node).estimateBacklogNanos();

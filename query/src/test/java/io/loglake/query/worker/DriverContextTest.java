@@ -39,7 +39,7 @@ class DriverContextTest {
 
   /** Computes batches of two time slices until all drivers have started. */
   private void runDriver(DriverContext context) {
-    context.startStep(OptionalLong.empty());
+    context.startStep(null);
     unstartedDrivers.countDown();
     while (unstartedDrivers.getCount() > 0) {
       context.addBatchBytes(BATCH_BYTES);
