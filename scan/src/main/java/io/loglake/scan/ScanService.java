@@ -2,6 +2,7 @@ package io.loglake.scan;
 
 import io.loglake.cache.CacheSettings;
 import io.loglake.cache.SegmentCache;
+import io.loglake.cache.TableCache;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Setting;
 import io.loglake.core.storage.ObjectStore;
@@ -11,6 +12,9 @@ import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.engine.PlanSource;
 import io.loglake.engine.QueryContext;
+import io.loglake.scan.filter.UsageTracker;
+import io.loglake.scan.task.ScanResources;
+import io.loglake.scan.task.ScanScope;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -34,10 +38,20 @@ public class ScanService implements AutoCloseable {
 
   private final SegmentCache cache;
   private final ScanResources resources;
+  private volatile boolean isRunningWarmUp;
 
   public ScanService(NodeContext node, ObjectStore store) {
     cache = new SegmentCache(node, store);
-    resources = new ScanResources(node);
+    resources =
+        new ScanResources(
+            node.settings().get(KERNELS),
+            new UsageTracker(node.settings().get(ADAPTIVE_INDEXES)),
+            node.coreCount());
+  }
+
+  /** Starts the periodic background work of the cache. */
+  public void scheduleMaintenance() {
+    cache.scheduleMaintenance();
   }
 
   /** Returns the source of the rows of {@code shard}, for use by one thread. */
@@ -51,12 +65,23 @@ public class ScanService implements AutoCloseable {
    * of other tables.
    */
   public PlanSource createSource(TableSnapshot snapshot, List<Shard> shards, QueryContext context) {
-    return new ShardSource(cache.getTable(snapshot), snapshot, shards, context, resources);
+    TableCache table = cache.getTable(snapshot);
+    return new LeasingSource(
+        table,
+        dictionaries ->
+            new ShardSource(
+                new ScanScope(
+                    table, dictionaries, snapshot, shards, List.of(), context, resources)));
   }
 
   /** Receives every commit in order. Does not block. */
   public void applyChange(TableChange change) {
     cache.applyChange(change);
+  }
+
+  /** Notes that no query can read a snapshot before {@code snapshotId} any more. */
+  public void setFirstRetainedSnapshotId(long snapshotId) {
+    cache.setFirstRetainedSnapshotId(snapshotId);
   }
 
   /** Sets the shards of one table that this node keeps warm. Does not block. */
@@ -74,9 +99,27 @@ public class ScanService implements AutoCloseable {
     return cache.getTable(latest).getOwnedShards();
   }
 
-  /** Returns whether the columns in use of all owned shards have been prefetched. */
+  /**
+   * Returns whether no warm-up runs and the columns in use of all owned shards have been
+   * prefetched.
+   */
   public boolean isWarm() {
-    return cache.isWarm();
+    return !isRunningWarmUp && cache.isWarm();
+  }
+
+  /** Divides the rate at which standby shards are copied to disk by {@code factor}. */
+  public void setBackgroundSlowdown(int factor) {
+    cache.setBackgroundSlowdown(factor);
+  }
+
+  /** Runs {@code warmUp}, during which {@link #isWarm} is false. */
+  public void runWarmUp(Runnable warmUp) {
+    isRunningWarmUp = true;
+    try {
+      warmUp.run();
+    } finally {
+      isRunningWarmUp = false;
+    }
   }
 
   /** Returns the field ids of the columns that queries on this node use, by table id. */
@@ -94,7 +137,7 @@ public class ScanService implements AutoCloseable {
     return cache.measureShardMemoryShares();
   }
 
-  /** Returns the total time that loads and disk reads for scans have taken. */
+  /** Returns the total time that scans have spent on getting evicted blocks back. */
   public long getMissNanos() {
     return cache.getMissNanos();
   }
@@ -106,6 +149,10 @@ public class ScanService implements AutoCloseable {
 
   SegmentCache getCache() {
     return cache;
+  }
+
+  public long getCacheHeapBytes() {
+    return cache.getHeapBytes();
   }
 
   @Override

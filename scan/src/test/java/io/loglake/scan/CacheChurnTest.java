@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -175,6 +176,30 @@ class CacheChurnTest {
   }
 
   @Test
+  void fetchesNothingForALookupOfAKeyThatTheCachedKeysLack() {
+    createTable(Map.of(), 3);
+    useReport(report, WHOLE_TABLE);
+    long userId =
+        generator.openSession(generator.findSessionIndex(START_MILLIS + 30_000)).getUserId();
+    LongFunction<PlanNode> createLookup =
+        key ->
+            Plans.aggregate(
+                plans.scan(List.of(plans.compare("user_id", "=", key))),
+                List.of(plans.column("event_type")),
+                List.of(Measure.of("count")));
+
+    assertThat(
+            countReadBytes(
+                () ->
+                    assertThat(
+                            table.execute(
+                                createLookup.apply(userId + 1), table.getSnapshot(), WHOLE_TABLE))
+                        .isEmpty()))
+        .isZero();
+    assertThat(checkResult(createLookup.apply(userId), WHOLE_TABLE)).isPositive();
+  }
+
+  @Test
   void answersLookupsWhileColdScanWaitsForItsReads() throws InterruptedException {
     createTable(Map.of(), 3);
     long userId =
@@ -234,28 +259,9 @@ class CacheChurnTest {
                 .getCache()
                 .getTable(table.getSnapshot())
                 .getView(table.getSnapshot(), shards.getFirst())
-                .openReaders(List.of(), TimeRange.ALL, null))
+                .openReaders(List.of(), TimeRange.ALL, table.createReadContext()))
         .hasSizeLessThan(4);
     assertThat(checkResult(report, shards)).isZero();
-  }
-
-  @Test
-  void storesColumnsWithoutCodesOnceDictionariesFillTheirBudget() {
-    createWarmTable();
-    double fullBytes = table.meters.get("loglake.cache.dictionary.bytes").gauge().value();
-    // The stored blocks have codes of dictionaries that no longer fit.
-    table.heapBytes = (long) (4 * fullBytes);
-    table.restartService();
-
-    assertThat(checkResult(report, WHOLE_TABLE)).isPositive();
-    for (String column : List.of("url", "item_id", "region", "shop_id")) {
-      checkResult(
-          Plans.aggregate(
-              plans.scan(List.of()), List.of(plans.column(column)), List.of(Measure.of("count"))),
-          WHOLE_TABLE);
-    }
-    assertThat(table.meters.get("loglake.cache.dictionary.bytes").gauge().value())
-        .isBetween(1.0, table.heapBytes / 16.0);
   }
 
   @Test

@@ -1,11 +1,15 @@
 package io.loglake.scan;
 
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ForwardingObjectStore;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -14,6 +18,7 @@ final class CountingStore extends ForwardingObjectStore {
   final AtomicLong readCount = new AtomicLong();
   final AtomicLong readBytes = new AtomicLong();
   final AtomicLong maxReadBytes = new AtomicLong();
+  final Set<String> unreachablePaths = ConcurrentHashMap.newKeySet();
   final Semaphore blockedReads = new Semaphore(0);
   volatile CompletableFuture<Void> scanGate = CompletableFuture.completedFuture(null);
 
@@ -24,6 +29,10 @@ final class CountingStore extends ForwardingObjectStore {
   @Override
   public CompletableFuture<List<byte[]>> readRanges(
       String path, List<ByteRange> ranges, ReadPriority priority) {
+    if (unreachablePaths.contains(path)) {
+      return CompletableFuture.failedFuture(
+          new LogLakeException(ErrorCode.UNAVAILABLE, "No replica is reachable: path=" + path));
+    }
     readCount.incrementAndGet();
     long sizeBytes = ranges.stream().mapToLong(ByteRange::length).sum();
     readBytes.addAndGet(sizeBytes);

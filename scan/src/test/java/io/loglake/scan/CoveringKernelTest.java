@@ -13,13 +13,19 @@ import io.loglake.engine.SimpleQueryContext;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.Plans.Measure;
+import io.loglake.scan.aggregate.CoveringKernel;
+import io.loglake.scan.filter.UsageTracker;
+import io.loglake.scan.task.ResultMemory;
+import io.loglake.scan.task.ScanPipeline;
+import io.loglake.scan.task.ScanResources;
+import io.loglake.scan.task.ScanScope;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,21 +39,16 @@ class CoveringKernelTest {
   private static final List<Shard> SHARDS =
       List.of(Shard.of(new BucketRange(0, 30_000)), Shard.of(new BucketRange(30_000, 65_536)));
   private static final TableSchema SCHEMA =
-      new TableSchema(
-          Stream.concat(
-                  Stream.of(
-                      new Column(10, "account", DataType.BIGINT, true),
-                      new Column(13, "time", DataType.TIMESTAMP, true),
-                      new Column(16, "visit", DataType.BIGINT, true),
-                      new Column(19, "source", DataType.INTEGER, true),
-                      new Column(22, "city", DataType.VARCHAR, true),
-                      new Column(25, "screen", DataType.INTEGER, true),
-                      new Column(28, "price", DataType.createDecimal(12, 2), true),
-                      new Column(31, "size", DataType.BIGINT, true)),
-                  Column.HIDDEN_COLUMNS.stream())
-              .toList(),
-          10,
-          13,
+      TestTable.createSchema(
+          List.of(
+              new Column(10, "account", DataType.BIGINT, true),
+              new Column(13, "time", DataType.TIMESTAMP, true),
+              new Column(16, "visit", DataType.BIGINT, true),
+              new Column(19, "source", DataType.INTEGER, true),
+              new Column(22, "city", DataType.VARCHAR, true),
+              new Column(25, "screen", DataType.INTEGER, true),
+              new Column(28, "price", DataType.createDecimal(12, 2), true),
+              new Column(31, "size", DataType.BIGINT, true)),
           List.of());
 
   private final Plans plans = new Plans(SCHEMA);
@@ -59,7 +60,7 @@ class CoveringKernelTest {
   @BeforeEach
   void createTable(@TempDir Path directory) {
     table = new TestTable(SCHEMA, directory, Map.of());
-    resources = new ScanResources(table.node);
+    resources = new ScanResources(true, new UsageTracker(true), 1);
   }
 
   @AfterEach
@@ -84,6 +85,27 @@ class CoveringKernelTest {
 
       assertThat(computeRows(plan)).as("plan=%s", plan).isEqualTo(computeExpectedRows(plan));
     }
+  }
+
+  @Test
+  void indexesMoreThan16BitsOfCodesButDoesNotGroupByThem() {
+    for (int row = 0; row < 160_000; row++) {
+      addRow(
+          (long) row / 2,
+          START_MILLIS + row,
+          row / 2,
+          (long) row / 2 % 5,
+          "city" + row / 2,
+          1,
+          null);
+    }
+    commitRows();
+    Object[] cities = IntStream.range(0, 80).mapToObj(index -> "city" + 1000 * index).toArray();
+    List<Expression> conditions = List.of(plans.compare("city", "in", cities));
+    PlanNode.Aggregate bySource = countKeys(conditions, List.of(plans.column("source")));
+
+    assertThat(computeRows(countKeys(List.of(), List.of(plans.column("city"))))).isNull();
+    assertThat(computeRows(bySource)).isEqualTo(computeExpectedRows(bySource));
   }
 
   @Test
@@ -230,13 +252,15 @@ class CoveringKernelTest {
     for (int use = 0; use < 3 && result == null; use++) {
       result =
           CoveringKernel.tryComputeRows(
-              new ScanTask(
-                  resources,
-                  table.service.getCache().getTable(table.getSnapshot()),
-                  table.getSnapshot(),
-                  shards,
-                  ScanPipeline.tryMatch(plan.input()),
-                  new SimpleQueryContext()),
+              new ScanScope(
+                      table.service.getCache().getTable(table.getSnapshot()),
+                      table.service.getCache().getTable(table.getSnapshot()).leaseDictionaries(),
+                      table.getSnapshot(),
+                      shards,
+                      List.of(),
+                      new SimpleQueryContext(),
+                      resources)
+                  .createTask(ScanPipeline.tryMatch(plan.input())),
               plan,
               new ResultMemory(new SimpleQueryContext()));
     }

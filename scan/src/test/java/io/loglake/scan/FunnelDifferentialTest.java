@@ -9,8 +9,15 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
+import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.SimpleQueryContext;
+import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.Plans.Measure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +47,7 @@ class FunnelDifferentialTest {
   private final Plans plans = new Plans(SCHEMA);
   private final Random random = new Random();
   private int timeUnitMillis;
+  private long rowPathCount;
 
   private record Arrival(long arrivalMillis, List<Object> row) {}
 
@@ -57,33 +65,90 @@ class FunnelDifferentialTest {
     try (TestTable table = new TestTable(SCHEMA, directory, settings)) {
       List<List<Object>> rows = createRows();
       for (int file = 0; file < FILE_COUNT; file++) {
-        table.appendRows(
-            Vectors.createBatch(
-                SCHEMA.columns().stream().map(Column::type).toList(),
-                rows.subList(
-                    rows.size() * file / FILE_COUNT, rows.size() * (file + 1) / FILE_COUNT)));
-        table.advanceClock(Duration.ofSeconds(11));
+        appendFile(table, rows, file);
         Shard shard =
             random.nextInt(5) == 0 ? new Shard(BucketRange.ALL, 1, 2) : Shard.of(BucketRange.ALL);
         checkFunnels(table, shard, file == FILE_COUNT - 1 ? 4 : 1);
         table.runMaintenance();
       }
     }
+    assertThat(rowPathCount).isPositive();
+  }
+
+  /** With few prefixes and no filter, the third query always builds the indexes of both funnels. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("getSeeds")
+  void matchesGenericEngineWithIndexesThatAnotherFunnelBuilt(long seed, @TempDir Path directory) {
+    random.setSeed(seed * 0x9e3779b97f4a7c15L);
+    timeUnitMillis = selectRandom(1, 1, 1000);
+    Shard shard = Shard.of(BucketRange.ALL);
+    try (TestTable table = new TestTable(SCHEMA, directory, Map.of("cache.segment_rows", "8000"))) {
+      List<List<Object>> newRows = createRows();
+      for (int file = 0; file < FILE_COUNT; file++) {
+        appendFile(table, newRows, file);
+      }
+      List<Long> repeatedKinds = List.of(1L, 2L, 5L);
+      List<Long> otherKinds = List.of(1L, 3L, 3L, 4L);
+      for (List<Long> kinds : List.of(otherKinds, repeatedKinds, repeatedKinds, repeatedKinds)) {
+        table.execute(createPlainPlan(kinds, List.of()), table.getSnapshot(), List.of(shard));
+      }
+      List<Batch> rows = table.readRows(table.getSnapshot().files(), shard);
+      for (int repetition = 0; repetition < 20; repetition++) {
+        long startTime = createTime();
+        checkPlan(
+            table,
+            shard,
+            rows,
+            createPlainPlan(
+                selectRandom(otherKinds, repeatedKinds),
+                List.of(
+                    plans.compare("event_time", ">=", startTime),
+                    plans.compare(
+                        "event_time", "<", startTime + random.nextInt(HISTORY_MILLIS / 2)))));
+      }
+    }
+  }
+
+  private static void appendFile(TestTable table, List<List<Object>> rows, int file) {
+    table.appendRows(
+        Vectors.createBatch(
+            SCHEMA.columns().stream().map(Column::type).toList(),
+            rows.subList(rows.size() * file / FILE_COUNT, rows.size() * (file + 1) / FILE_COUNT)));
+    table.advanceClock(Duration.ofSeconds(11));
+  }
+
+  private PlanNode createPlainPlan(List<Long> kinds, List<Expression> timeBounds) {
+    List<Expression> conjuncts = new ArrayList<>(timeBounds);
+    if (random.nextBoolean()) {
+      conjuncts.add(plans.compare("kind", "in", kinds.toArray()));
+    }
+    return plans.funnel(
+        conjuncts,
+        selectRandom(List.of(), List.of(plans.column("device"))),
+        selectRandom(45_000L, 60_000L, 300_000L, 1_800_000L),
+        kinds.stream().map(kind -> plans.compare("kind", "=", kind)).toList());
   }
 
   private void checkFunnels(TestTable table, Shard shard, int sequenceCount) {
     List<Batch> rows = table.readRows(table.getSnapshot().files(), shard);
     for (int sequence = 0; sequence < sequenceCount; sequence++) {
       List<Long> kinds =
-          random.longs(selectRandom(1, 2, 3, 3, 4, 5, 9), 0, KIND_COUNT).boxed().toList();
-      // The steps stay the same, so that later plans find an index of every segment.
+          random.longs(selectRandom(1, 2, 3, 3, 4, 5, 9, 32), 0, KIND_COUNT).boxed().toList();
+      // The steps stay the same, so that later plans find their bitmaps.
       for (int repetition = 0; repetition < 14; repetition++) {
-        PlanNode plan = createPlan(kinds);
-        assertThat(TestTable.countRows(table.execute(plan, table.getSnapshot(), List.of(shard))))
-            .as("shard=%s, plan=%s", shard, plan)
-            .isEqualTo(TestTable.countRows(TestTable.executeGeneric(plan, rows)));
+        checkPlan(table, shard, rows, createPlan(kinds));
       }
     }
+  }
+
+  private void checkPlan(TestTable table, Shard shard, List<Batch> rows, PlanNode plan) {
+    SimpleQueryContext context = new SimpleQueryContext();
+    assertThat(
+            TestTable.countRows(table.execute(plan, table.getSnapshot(), List.of(shard), context)))
+        .as("shard=%s, plan=%s", shard, plan)
+        .isEqualTo(TestTable.countRows(TestTable.executeGeneric(plan, rows)));
+    assertThat(context.getCount(Counter.PATH_FUNNEL)).as("plan=%s", plan).isOne();
+    rowPathCount += context.getCount(Counter.PATH_FUNNEL_ROWS);
   }
 
   private PlanNode createPlan(List<Long> kinds) {
@@ -100,20 +165,132 @@ class FunnelDifferentialTest {
       conjuncts.add(plans.compare("event_time", "<=", Math.max(firstTime, secondTime)));
     }
     if (random.nextInt(3) == 0) {
-      conjuncts.add(
-          plans.compare(
-              selectRandom("device", "page"), selectRandom("=", "<>"), random.nextLong(3)));
+      conjuncts.add(createCondition());
     }
+    List<Expression> groups =
+        Stream.concat(
+                selectRandom(
+                    List.<String>of(),
+                    List.<String>of(),
+                    List.<String>of(),
+                    List.of("device"),
+                    List.of("device"),
+                    List.of("page"),
+                    List.of("session"),
+                    List.of("page", "session"),
+                    List.of("page", "device"))
+                    .stream(),
+                Stream.of("user_id"))
+            .map(plans::column)
+            .toList();
     PlanNode funnel =
-        plans.funnel(
-            conjuncts,
-            Stream.ofNullable(selectRandom(null, null, null, "device", "device", "page"))
-                .map(plans::column)
-                .toList(),
+        Plans.addFunnelModes(
+            Plans.aggregate(plans.scan(conjuncts), groups, createMeasures(kinds)),
+            random.nextInt(3) > 0
+                ? "default"
+                : selectRandom(
+                    "strict_once", "strict_increase", "strict_order", "strict_once,strict_order"));
+    return random.nextBoolean() ? funnel : createOuterAggregate(funnel, groups.size());
+  }
+
+  private List<Measure> createMeasures(List<Long> kinds) {
+    List<Expression> arguments =
+        new ArrayList<>(
+            List.of(
+                new Literal(
+                    selectRandom(
+                        0L,
+                        3000L,
+                        10_000L,
+                        45_000L,
+                        60_000L,
+                        300_000L,
+                        1_800_000L,
+                        Long.MAX_VALUE / 2),
+                    DataType.BIGINT),
+                plans.column("event_time")));
+    boolean hasCompoundSteps = random.nextInt(4) == 0;
+    for (long kind : kinds) {
+      Expression step = plans.compare("kind", "=", kind);
+      arguments.add(
+          hasCompoundSteps && random.nextBoolean()
+              ? Plans.call(selectRandom("and", "and", "or"), step, createCondition())
+              : step);
+    }
+    Expression filter = random.nextInt(5) == 0 ? createCondition() : null;
+    List<Measure> measures =
+        new ArrayList<>(
+            List.of(new Measure(AggregateCall.FUNNEL_FUNCTION, false, arguments, filter)));
+    Stream.of(
+            new Measure(
+                AggregateCall.FUNNEL_STEPS_FUNCTION,
+                false,
+                arguments.subList(1, arguments.size()),
+                filter),
+            new Measure(AggregateCall.FUNNEL_TIMES_FUNCTION, false, arguments, filter),
             selectRandom(
-                0L, 3000L, 10_000L, 45_000L, 60_000L, 300_000L, 1_800_000L, Long.MAX_VALUE / 2),
-            kinds.stream().map(kind -> plans.compare("kind", "=", kind)).toList());
-    return selectRandom(funnel, funnel, Plans.countLevels(funnel), Plans.addStepMask(funnel));
+                Measure.of("count"),
+                Measure.of(selectRandom("min", "max"), plans.column("event_time")),
+                new Measure(
+                    "min",
+                    false,
+                    List.of(plans.column(selectRandom("event_time", "device", "page"))),
+                    createCondition()),
+                new Measure("sum", false, List.of(plans.column("page")), arguments.getLast()),
+                new Measure("count", true, List.of(plans.column("session")), null),
+                new Measure(AggregateCall.FUNNEL_FUNCTION, false, arguments.subList(0, 3), null)))
+        .filter(_ -> random.nextInt(5) == 0)
+        .forEach(measures::add);
+    return measures;
+  }
+
+  private PlanNode createOuterAggregate(PlanNode funnel, int groupCount) {
+    List<Expression> columns = Expressions.createReferences(funnel.getOutputTypes());
+    Expression level = columns.get(groupCount);
+    Expression isConverted =
+        Plans.call(">=", level, new Literal(selectRandom(0L, 1L, 2L, 2L), DataType.INTEGER));
+    PlanNode units = random.nextInt(5) == 0 ? new PlanNode.Filter(funnel, isConverted) : funnel;
+    List<Expression> breakdown = columns.subList(0, groupCount - 1);
+    if (random.nextInt(3) == 0) {
+      // These calls ignore the units of level 0.
+      return Plans.aggregate(
+          units,
+          selectRandom(List.of(), breakdown, List.of(columns.getFirst())),
+          List.of(
+              new Measure("count", false, List.of(), isConverted),
+              selectRandom(
+                  Measure.of("sum", level),
+                  Measure.of("count", Expressions.createGuardedValue(isConverted, level)),
+                  new Measure("count", true, List.of(columns.get(groupCount - 1)), isConverted))));
+    }
+    return Plans.aggregate(
+        units,
+        selectRandom(List.of(), breakdown, List.of(level), List.of(columns.getFirst(), level)),
+        List.of(
+            Measure.of("count"),
+            new Measure("count", false, List.of(), isConverted),
+            selectRandom(
+                Measure.of("sum", level),
+                Measure.of("sum", FunctionCatalog.createCast(level, DataType.BIGINT)),
+                Measure.of("count", columns.getFirst()),
+                Measure.of("max", columns.getLast()),
+                Measure.of("count", columns.getLast()),
+                Measure.of(
+                    "sum",
+                    columns.getLast().type().equals(DataType.BIGINT) ? columns.getLast() : level),
+                Measure.of("avg", level),
+                new Measure(
+                    "count",
+                    true,
+                    List.of(
+                        Expressions.createGuardedValue(isConverted, columns.get(groupCount - 1))),
+                    null),
+                new Measure("count", true, List.of(columns.get(groupCount - 1)), isConverted))));
+  }
+
+  private Expression createCondition() {
+    return plans.compare(
+        selectRandom("device", "page"), selectRandom("=", "<>"), random.nextLong(3));
   }
 
   /** Returns rows in order of arrival. Key 0 is NULL, and key 1 is hot. */

@@ -47,17 +47,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KernelFallbackTest {
   private static final List<Shard> SHARDS = List.of(Shard.of(BucketRange.ALL));
   private static final TableSchema SCHEMA =
-      new TableSchema(
-          Stream.concat(
-                  Stream.of(
-                      new Column(10, "user_id", DataType.BIGINT, true),
-                      new Column(13, "event_time", DataType.TIMESTAMP, true),
-                      new Column(16, "kind", DataType.VARCHAR, true),
-                      new Column(19, "number", DataType.BIGINT, true)),
-                  Column.HIDDEN_COLUMNS.stream())
-              .toList(),
-          10,
-          13,
+      TestTable.createSchema(
+          List.of(
+              new Column(10, "user_id", DataType.BIGINT, true),
+              new Column(13, "event_time", DataType.TIMESTAMP, true),
+              new Column(16, "kind", DataType.VARCHAR, true),
+              new Column(19, "number", DataType.BIGINT, true)),
           List.of());
 
   private final Plans plans = new Plans(SCHEMA);

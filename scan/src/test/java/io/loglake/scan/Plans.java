@@ -65,9 +65,11 @@ record Plans(TableSchema schema) {
     List<AggregateCall> calls = new ArrayList<>();
     for (Measure measure : measures) {
       DataType type =
-          FunctionCatalog.resolveAggregate(
-                  measure.function, measure.arguments.stream().map(Expression::type).toList())
-              .resultType();
+          measure.function.equals(AggregateCall.FUNNEL_STEPS_FUNCTION)
+              ? DataType.BIGINT
+              : FunctionCatalog.resolveAggregate(
+                      measure.function, measure.arguments.stream().map(Expression::type).toList())
+                  .resultType();
       List<Literal> constants = new ArrayList<>();
       List<Integer> arguments = new ArrayList<>();
       for (int index = 0; index < measure.arguments.size(); index++) {
@@ -110,6 +112,30 @@ record Plans(TableSchema schema) {
         scan(conjuncts),
         Stream.concat(groups.stream(), Stream.of(column("user_id"))).toList(),
         List.of(new Measure(AggregateCall.FUNNEL_FUNCTION, false, arguments, null)));
+  }
+
+  /** Gives each funnel call of the aggregate {@code plan} the modes {@code modeNames}. */
+  static PlanNode addFunnelModes(PlanNode plan, String modeNames) {
+    PlanNode.Aggregate funnel = (PlanNode.Aggregate) plan;
+    return new PlanNode.Aggregate(
+        funnel.input(),
+        funnel.groupColumns(),
+        funnel.calls().stream()
+            .map(
+                call ->
+                    !AggregateCall.FUNNEL_FUNCTIONS.contains(call.function())
+                        ? call
+                        : new AggregateCall(
+                            call.function(),
+                            call.arguments(),
+                            List.of(
+                                call.constants().getFirst(),
+                                new Literal(modeNames, DataType.VARCHAR)),
+                            false,
+                            call.filterColumn(),
+                            List.of(),
+                            call.type()))
+            .toList());
   }
 
   /** Counts the keys of a {@link #funnel} by group and level. */

@@ -259,6 +259,33 @@ final class RandomWorkload {
         .collect(Collectors.toList());
   }
 
+  /** Returns comparisons of any columns with values of {@code rows}, under AND, OR and NOT. */
+  Expression createComparisons(Batch rows, int depth) {
+    if (depth > 0) {
+      Expression operand = createComparisons(rows, depth - 1);
+      return random.nextInt(3) == 0
+          ? Plans.call("not", operand)
+          : Plans.call(
+              selectRandom("and", "or"), operand, createComparisons(rows, random.nextInt(depth)));
+    }
+    int index =
+        random.nextInt(schema.columns().stream().map(Column::name).toList().indexOf("tags"));
+    Column column = schema.columns().get(index);
+    String operator =
+        selectRandom("=", "<>", "<", "<=", ">", ">=", "in", "in", "is_distinct_from", "is_null");
+    int valueCount =
+        operator.equals("in") ? selectRandom(2, 9, 40, 400) : operator.equals("is_null") ? 0 : 1;
+    return plans.compare(
+        column.name(),
+        operator,
+        Stream.generate(
+                () ->
+                    Vectors.getValue(
+                        rows.getColumn(index), column.type(), random.nextInt(rows.rowCount())))
+            .limit(valueCount)
+            .toArray());
+  }
+
   private Expression createPredicate() {
     return switch (random.nextInt(13)) {
       case 0 -> plans.compare("device", selectRandom("=", "<>"), "device" + random.nextInt(5));

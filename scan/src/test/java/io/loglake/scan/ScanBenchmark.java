@@ -48,6 +48,10 @@ public final class ScanBenchmark {
    */
   private static final boolean IS_STRIPE = Boolean.getBoolean("scan.stripe");
 
+  /** With this property, each query starts with CPU caches that other data has filled. */
+  private static final long[] EVICTION_BUFFER =
+      new long[Boolean.getBoolean("scan.coldCpuCache") ? 6 << 20 : 0];
+
   private static final Shard STRIPE = new Shard(BucketRange.ALL, 0, 4);
   private static final int WARM_UP_PASSES = 10;
   private static final int TIMED_PASSES = 4;
@@ -111,6 +115,7 @@ public final class ScanBenchmark {
   }
 
   private void run(TestTable table, int queryCount, String shapePattern) {
+    table.service.scheduleMaintenance();
     appendHistory(table);
     Map<String, Function<List<Expression>, PlanNode>> shapes = createShapes();
     shapes.keySet().removeIf(name -> !name.matches(shapePattern));
@@ -201,6 +206,9 @@ public final class ScanBenchmark {
       }
       PlanNode plan = shape.apply(conjuncts);
       QueryContext context = new SimpleQueryContext();
+      for (int index = 0; index < EVICTION_BUFFER.length; index += Long.BYTES) {
+        EVICTION_BUFFER[index]++;
+      }
       long startNanos = THREADS.getCurrentThreadCpuTime();
       Engine.execute(
               plan, table.service.createSource(table.getSnapshot(), shards, context), context)

@@ -2,12 +2,17 @@ package io.loglake.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.cache.SegmentReader;
 import io.loglake.cache.ShardView;
 import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Vectors;
 import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.SimpleQueryContext;
 import io.loglake.engine.plan.Expression;
@@ -99,6 +104,72 @@ class ScanServiceTest {
   }
 
   @Test
+  void neitherPrefetchesRareColumnsNorEvictsOthersForThem(@TempDir Path directory) {
+    table.close();
+    table =
+        new TestTable(
+            EventSchema.TABLE_SCHEMA,
+            directory,
+            Map.of("cache.memory_size", "3MiB", "cache.disk_size", "0"));
+    appendSeconds(240);
+    table.service.setOwnedShards(table.getSnapshot(), List.of(SHARD), List.of());
+    IntStream.range(0, 1200)
+        .forEach(_ -> table.execute(report, table.getSnapshot(), List.of(SHARD)));
+    // The request counts decay, as those of a standby shard without queries do.
+    IntStream.range(0, 900).forEach(_ -> table.runMaintenance());
+    List<Column> prefetched = table.service.listPrefetchedColumns(table.getSnapshot());
+
+    table.service.addColumnsInUse(
+        Map.of(
+            TestTable.TABLE_ID,
+            EventSchema.TABLE_SCHEMA.columns().stream().map(Column::fieldId).toList()));
+    for (String name :
+        List.of(
+            "event_id",
+            "item_id",
+            "shop_id",
+            "duration_ms",
+            "category_id",
+            "_source_offset",
+            "_arrival_time")) {
+      PlanNode rare =
+          Plans.aggregate(
+              plans.scan(List.of()), List.of(), List.of(Measure.of("max", plans.column(name))));
+      IntStream.range(0, 10).forEach(_ -> table.execute(rare, table.getSnapshot(), List.of(SHARD)));
+    }
+
+    assertThat(table.meters.counter("loglake.cache.evicted.bytes").count()).isPositive();
+    assertThat(table.service.listPrefetchedColumns(table.getSnapshot())).isEqualTo(prefetched);
+    assertThat(table.service.isWarm()).isTrue();
+    assertThat(table.service.getMissNanos()).isZero();
+    assertThat(checkResult(report).getCount(Counter.REMOTE_BYTES)).isZero();
+  }
+
+  @Test
+  void countsLoadsOfEvictedBlocksAsMisses(@TempDir Path directory) {
+    table.close();
+    table =
+        new TestTable(
+            EventSchema.TABLE_SCHEMA,
+            directory,
+            Map.of("cache.memory_size", "64KiB", "cache.disk_size", "0"));
+    appendSeconds(240);
+    PlanNode count =
+        Plans.aggregate(
+            plans.scan(List.of(plans.compare("event_time", ">", START_MILLIS + 9000))),
+            List.of(),
+            List.of(Measure.of("count")));
+    try (SegmentReader reader =
+        getView().openReaders(List.of(), TimeRange.ALL, table.createReadContext()).getFirst()) {
+      reader.getRuns();
+    }
+
+    table.execute(count, table.getSnapshot(), List.of(SHARD));
+
+    assertThat(table.service.getMissNanos()).isPositive();
+  }
+
+  @Test
   void mergesSmallSegmentsWithoutFetching() {
     for (int round = 0; round < 8; round++) {
       appendSeconds(1);
@@ -109,8 +180,45 @@ class ScanServiceTest {
     table.runMaintenance();
     checkResult(report);
 
-    assertThat(getView().openReaders(List.of(), TimeRange.ALL, null)).hasSize(1);
+    assertThat(getView().openReaders(List.of(), TimeRange.ALL, table.createReadContext()))
+        .hasSize(1);
     assertThat(table.getLoadedBytes()).isEqualTo(loadedBytes);
+  }
+
+  @Test
+  void mergesSegmentsWhoseTextKeysAreReadInSeveralParts(@TempDir Path directory) {
+    TableSchema schema =
+        TestTable.createSchema(
+            List.of(
+                new Column(10, "key", DataType.VARCHAR, true),
+                new Column(13, "time", DataType.TIMESTAMP, true)),
+            List.of());
+    table.close();
+    table = new TestTable(schema, directory, Map.of());
+    PlanNode scan = new Plans(schema).scan(List.of());
+    for (int round = 0; round < 2; round++) {
+      table.appendRows(
+          Vectors.createBatch(
+              schema.columns().stream().map(Column::type).toList(),
+              IntStream.range(8000 * round, 8000 * (round + 1))
+                  .asLongStream()
+                  .mapToObj(
+                      offset ->
+                          List.<Object>of(
+                              "%0200d".formatted(offset),
+                              START_MILLIS + offset,
+                              0L,
+                              offset,
+                              START_MILLIS))
+                  .toList()));
+      checkResult(scan);
+    }
+
+    table.runMaintenance();
+
+    checkResult(scan);
+    assertThat(getView().openReaders(List.of(), TimeRange.ALL, table.createReadContext()))
+        .hasSize(1);
   }
 
   @Test

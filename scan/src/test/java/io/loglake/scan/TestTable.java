@@ -1,10 +1,13 @@
 package io.loglake.scan;
 
+import io.loglake.cache.BackgroundReadContext;
+import io.loglake.cache.ReadContext;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.SourcePosition;
@@ -61,7 +64,8 @@ final class TestTable implements AutoCloseable {
   private final AtomicInteger fileCount = new AtomicInteger();
   private volatile Snapshot latest;
 
-  record Snapshot(TableSchema schema, long version, List<DataFile> files) implements TableSnapshot {
+  record Snapshot(TableSchema schema, long version, long erasureVersion, List<DataFile> files)
+      implements TableSnapshot {
     @Override
     public long getErasureVersion() {
       return 0;
@@ -75,6 +79,11 @@ final class TestTable implements AutoCloseable {
     @Override
     public long getVersion() {
       return version;
+    }
+
+    @Override
+    public long getErasureVersion() {
+      return erasureVersion;
     }
 
     @Override
@@ -102,7 +111,7 @@ final class TestTable implements AutoCloseable {
 
   TestTable(TableSchema schema, Path directory, Map<String, String> settings) {
     this.schema = schema;
-    latest = new Snapshot(schema, 1, List.of());
+    latest = new Snapshot(schema, 1, 0, List.of());
     this.directory = directory;
     this.settings = settings;
     startService();
@@ -142,13 +151,18 @@ final class TestTable implements AutoCloseable {
     service.getCache().startMaintenance().join();
   }
 
+  ReadContext createReadContext() {
+    return new BackgroundReadContext(service.getCache().getTable(latest).leaseDictionaries());
+  }
+
   long getLoadedBytes() {
     return (long) meters.counter("loglake.cache.loaded.bytes").count();
   }
 
   DataFile writeFile(int level, List<Batch> batches) {
     EncodedFile file =
-        DataFileWriter.writeFile(schema, level, "data/" + fileCount.incrementAndGet(), batches);
+        DataFileWriter.writeFile(
+            schema, level, "data/" + fileCount.incrementAndGet() + ".parquet", batches);
     store.writeObject(file.file().path(), file.content()).join();
     return file.file();
   }
@@ -180,6 +194,7 @@ final class TestTable implements AutoCloseable {
         new Snapshot(
             schema,
             latest.version + 1,
+            operation.erasesRows() ? latest.version + 1 : latest.erasureVersion,
             Stream.concat(
                     latest.files.stream().filter(file -> !removed.contains(file)), added.stream())
                 .toList());
@@ -239,6 +254,15 @@ final class TestTable implements AutoCloseable {
     List<List<Object>> rows = new ArrayList<>();
     stream.readAll().forEach(batch -> rows.addAll(Vectors.toRows(plan.getOutputTypes(), batch)));
     return rows;
+  }
+
+  /** The first of {@code columns} is the bucket key, and the second is the time column. */
+  static TableSchema createSchema(List<Column> columns, List<Integer> partitionFieldIds) {
+    return new TableSchema(
+        Stream.concat(columns.stream(), Column.HIDDEN_COLUMNS.stream()).toList(),
+        columns.get(0).fieldId(),
+        columns.get(1).fieldId(),
+        partitionFieldIds);
   }
 
   @Override

@@ -4,9 +4,10 @@ import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
-import io.loglake.cache.column.ValueDictionary;
+import io.loglake.cache.dictionary.ValueDictionary;
 import io.loglake.core.table.Column;
 import io.loglake.core.vector.ColumnVector;
+import java.io.Reader;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
@@ -52,6 +53,7 @@ public record ColumnGroups(Column column, ValueDictionary dictionary) implements
               : codes.isConstant(run) ? (int) codes.getRunValue(run) : ~codes.getFirstEntry(run);
       allBits |= references[entry];
     }
+    // The header is 1 if any reference is negative, that is, not a code.
     return Block.create(new long[] {allBits >>> 31}, MemorySegment.ofArray(references));
   }
 
@@ -74,34 +76,35 @@ public record ColumnGroups(Column column, ValueDictionary dictionary) implements
     }
 
     @Override
-    void describeEntries(EntryBatch batch, Slices slices) {
+    void describeEntries(EntryBatch batch, Subentries subentries) {
       for (int position = 0; position < batch.count; position++) {
         int entry = batch.firstEntry + position;
-        batch.slices[position] =
-            Slices.createSlice(
-                Slices.ONE_GROUP,
+        batch.subentries[position] =
+            Subentries.createSubentry(
+                Subentries.ONE_GROUP,
                 index.getOrdinal(entry),
                 (char) NativeMemory.getInt(references, entry),
                 batch.lengths[position]);
       }
       if (codes != null) {
-        copyCodes(codes, batch, slices);
+        copyCodes(codes, batch, subentries);
       }
     }
 
-    private void copyCodes(FixedColumn column, EntryBatch batch, Slices slices) {
+    private void copyCodes(FixedColumn column, EntryBatch batch, Subentries subentries) {
       int[] positions = batch.positions;
       int count = 0;
       int rowCount = 0;
       for (int position = 0; position < batch.count; position++) {
         positions[count] = position;
+        // Keeps the position if its reference is negative and its length is positive.
         count +=
             (NativeMemory.getInt(references, batch.firstEntry + position)
                     & -batch.lengths[position])
                 >>> 31;
         rowCount += batch.lengths[position];
       }
-      slices.reserveGroups(rowCount);
+      subentries.reserveGroups(rowCount);
       for (int item = 0; item < count; item++) {
         int position = positions[item];
         int reference = NativeMemory.getInt(references, batch.firstEntry + position);
@@ -116,43 +119,51 @@ public record ColumnGroups(Column column, ValueDictionary dictionary) implements
         int entry = batch.firstEntry + position;
         int reference = NativeMemory.getInt(references, entry);
         int length = batch.lengths[position];
-        batch.slices[position] =
-            Slices.createSlice(
-                Slices.ROW_GROUPS, index.getOrdinal(entry), slices.groupCount, length);
+        batch.subentries[position] =
+            Subentries.createSubentry(
+                Subentries.ROW_GROUPS, index.getOrdinal(entry), subentries.groupCount, length);
         if (reference == LISTED_ROWS) {
-          gatherCodes(column, ~index.getSource(entry) + batch.starts[position], length, slices);
+          gatherCodes(column, ~index.getSource(entry) + batch.starts[position], length, subentries);
         } else {
           column.copyCodes(
-              ~reference + batch.starts[position], length, slices.groups, slices.groupCount);
-          slices.groupCount += length;
+              ~reference + batch.starts[position],
+              length,
+              subentries.groups,
+              subentries.groupCount);
+          subentries.groupCount += length;
         }
       }
     }
 
     /** Appends the codes of {@code count} listed rows from {@code firstListed}. */
-    private void gatherCodes(FixedColumn column, int firstListed, int count, Slices slices) {
+    private void gatherCodes(
+        FixedColumn column, int firstListed, int count, Subentries subentries) {
       Runs runs = index.reader.getRuns();
-      int firstRun = runs.findRun(index.getListedRow(firstListed));
-      int endRun = runs.findRun(index.getListedRow(firstListed + count - 1)) + 1;
+      boolean isFlat = column.getEntryCount() == runs.getRowCount();
+      int firstRun = isFlat ? 0 : index.findRun(index.getListedRow(firstListed));
+      int endRun =
+          isFlat
+              ? runs.getRunCount()
+              : index.findRun(index.getListedRow(firstListed + count - 1)) + 1;
       int distance = column.getFirstEntry(firstRun) - runs.getStart(firstRun);
-      char[] target = slices.groups;
-      int position = slices.groupCount;
+      char[] target = subentries.groups;
+      int position = subentries.groupCount;
       if (column.getFirstEntry(endRun) - runs.getStart(endRun) == distance) {
         // No run in between is constant, so the column has an entry for each of their rows.
         for (int offset = 0; offset < count; offset++) {
           target[position + offset] =
               (char) column.getEntry(index.getListedRow(firstListed + offset) + distance);
         }
-        slices.groupCount += count;
+        subentries.groupCount += count;
       } else if (column.getFirstEntry(firstRun) == column.getFirstEntry(endRun)
           && endRun == firstRun + 1) {
         Arrays.fill(target, position, position + count, (char) column.getRunValue(firstRun));
-        slices.groupCount += count;
+        subentries.groupCount += count;
       } else {
         int headCount =
             index.countRowsBefore(firstListed, count, runs.getStart((firstRun + endRun) >>> 1));
-        gatherCodes(column, firstListed, headCount, slices);
-        gatherCodes(column, firstListed + headCount, count - headCount, slices);
+        gatherCodes(column, firstListed, headCount, subentries);
+        gatherCodes(column, firstListed + headCount, count - headCount, subentries);
       }
     }
   }

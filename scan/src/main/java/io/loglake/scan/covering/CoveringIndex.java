@@ -3,23 +3,40 @@ package io.loglake.scan.covering;
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
+import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.core.table.Column;
-import io.loglake.scan.KernelDeclinedException;
+import io.loglake.engine.QueryContext.Counter;
+import io.loglake.scan.filter.Bitmaps;
+import io.loglake.scan.filter.RunBoundaries;
+import io.loglake.scan.task.KernelDeclinedException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a segment in the order of one coded column, so that a filter on that column reads
  * consecutive memory. Each code has a list of entries, and an entry is rows of one key in time
- * order: either a whole run, or a list of rows from a chain of runs in which the column varies. A
- * chain is adjacent runs of one key in time order. NULL has an index of its own.
+ * order: either a whole run, or a list of rows from a series of runs in which the column varies. A
+ * series is adjacent runs of one key in time order. NULL has an index of its own.
  */
 public final class CoveringIndex {
+  /** Entries hold codes in 16 bits. */
+  public static final int CODE_LIMIT = 1 << Character.SIZE;
+
+  /** The limit of an indexed column that is no group. Every index takes 2 bits for each code. */
+  public static final int INDEXED_CODE_LIMIT = 1 << 21;
+
+  private static final int MAX_RUNS_PER_SERIES = 8;
+  private static final int MIN_MANY_SERIES_COUNT = 1 << 14;
+
+  /** A segment of late rows has a series for each row, and says nothing about its table. */
+  private static final int MIN_SERIES_ROWS = 4;
+
   final SegmentReader reader;
   final int entryCount;
-  final int chainCount;
+  final int seriesCount;
   final long referenceMillis;
   private final int fieldId;
   private final boolean isOfNulls;
@@ -31,18 +48,20 @@ public final class CoveringIndex {
   private final long records;
   private final long sources;
   private final long rows;
-  private final long chains;
+  private final long seriesRecords;
+  private @Nullable RunBoundaries boundaries;
 
-  private record IndexName(int fieldId, boolean isOfNulls, Object numbering) {}
+  private record IndexName(int fieldId, boolean isOfNulls, Object numbering)
+      implements BlockKey.Index {}
 
-  private record PartName(int fieldId, boolean isOfNulls, Object part) {}
+  private record PartName(int fieldId, boolean isOfNulls, Object part) implements BlockKey.Index {}
 
   private CoveringIndex(SegmentReader reader, int fieldId, boolean isOfNulls, Block block) {
     this.reader = reader;
     this.fieldId = fieldId;
     this.isOfNulls = isOfNulls;
     entryCount = (int) block.getHeader(0);
-    chainCount = (int) block.getHeader(1);
+    seriesCount = (int) block.getHeader(1);
     referenceMillis = block.getHeader(2);
     wordCount = (int) block.getHeader(3);
     rowWidth = (int) block.getHeader(4);
@@ -52,27 +71,39 @@ public final class CoveringIndex {
     records = block.getSection(2);
     sources = block.getSection(3);
     rows = block.getSection(4);
-    chains = block.getSection(5);
+    seriesRecords = block.getSection(5);
   }
 
   /** Throws {@link KernelDeclinedException} if {@code column} has no codes or too many entries. */
   public static CoveringIndex open(
       SegmentReader reader, KeyOrdinals ordinals, Column column, boolean isOfNulls) {
     Block block =
-        getOrBuildBlock(
-            reader,
+        reader.getDerivedBlock(
             new IndexName(column.fieldId(), isOfNulls, ordinals.getBlockName()),
             () ->
-                new CoveringIndexBuilder(reader, ordinals, getCodes(reader, column), isOfNulls)
+                new CoveringIndexBuilder(
+                        reader, ordinals, getCodes(reader, column, INDEXED_CODE_LIMIT), isOfNulls)
                     .buildBlock());
     return new CoveringIndex(reader, column.fieldId(), isOfNulls, block);
   }
 
   static FixedColumn getCodes(SegmentReader reader, Column column) {
-    if (reader.getColumn(column) instanceof FixedColumn fixed && fixed.isCoded()) {
+    return getCodes(reader, column, CODE_LIMIT);
+  }
+
+  private static FixedColumn getCodes(SegmentReader reader, Column column, int codeLimit) {
+    if (reader.getColumn(column) instanceof FixedColumn fixed
+        && fixed.isCoded()
+        && fixed.getDictionary().getCodeLimit() <= codeLimit) {
       return fixed;
     }
-    throw new KernelDeclinedException("column without dictionary codes: " + column.name());
+    throw new KernelDeclinedException(
+        Counter.DECLINED_GROUPS, "column without dictionary codes: " + column.name());
+  }
+
+  /** Returns whether many keys list their rows, each of which needs its own search for a time. */
+  public boolean hasManySeries() {
+    return seriesCount >= MIN_MANY_SERIES_COUNT && segmentRowCount / seriesCount >= MIN_SERIES_ROWS;
   }
 
   public int getSegmentRowCount() {
@@ -81,22 +112,14 @@ public final class CoveringIndex {
 
   /** Returns a block with data of another column in the order of the entries. */
   Block getPart(Object part, Supplier<Block> builder) {
-    return getOrBuildBlock(reader, new PartName(fieldId, isOfNulls, part), builder);
-  }
-
-  private static Block getOrBuildBlock(SegmentReader reader, Object name, Supplier<Block> builder) {
-    Block block = reader.findBlock(name);
-    if (block == null && !reader.isIndexWorthBuilding(name)) {
-      throw new KernelDeclinedException("the cache has no room for an index");
-    }
-    return block != null ? block : reader.getDerivedBlock(name, builder);
+    return reader.getDerivedBlock(new PartName(fieldId, isOfNulls, part), builder);
   }
 
   /** Returns the number of lists whose code is below {@code code}. */
   int countLists(int code) {
     long word = Math.min(code >>> 6, wordCount);
     return (int) NativeMemory.getLong(directory, 2 * word + 1)
-        + Long.bitCount(NativeMemory.getLong(directory, 2 * word) & ~(-1L << code));
+        + Bitmaps.countBitsBelow(NativeMemory.getLong(directory, 2 * word), code);
   }
 
   /** Returns the first entry of {@code list}, or the entry count for the list after the last. */
@@ -154,31 +177,36 @@ public final class CoveringIndex {
     return new int[Math.min(segmentRowCount, CoveringIndexBuilder.MAX_ENTRY_ROWS)];
   }
 
-  /** Copies the rows of {@code entry} to {@code target}, and returns their count. */
-  int readRows(int entry, int[] target) {
-    int length = getLength(entry);
-    int source = getSource(entry);
-    int firstRow = source < 0 ? 0 : reader.getRuns().getStart(source);
-    for (int offset = 0; offset < length; offset++) {
-      target[offset] = source < 0 ? getListedRow(~source + offset) : firstRow + offset;
+  /** Returns the run that has {@code row}. */
+  int findRun(int row) {
+    // Boundaries replace a binary search, but are worth their memory only if many runs are mixed.
+    if (seriesCount < reader.getRuns().getRunCount() / MAX_RUNS_PER_SERIES) {
+      return reader.getRuns().findRun(row);
     }
-    return length;
+    if (boundaries == null) {
+      boundaries = new RunBoundaries(reader);
+    }
+    return boundaries.getFirstRun(row >>> 6)
+        + Bitmaps.countBitsBelow(boundaries.getLastRows(row >>> 6), row);
   }
 
-  /** Returns the chain that has the listed {@code row}. */
-  int findChain(int row) {
+  /** Returns the series that has the listed {@code row}. */
+  int findSeries(int row) {
     int low = 0;
-    for (int length = chainCount; length > 1; length -= length >>> 1) {
-      low += ~(row - NativeMemory.getInt(chains, 3L * (low + (length >>> 1)))) >> 31 & length >>> 1;
+    for (int length = seriesCount; length > 1; length -= length >>> 1) {
+      // A branch-free binary search for the last series that starts at or before row.
+      low +=
+          ~(row - NativeMemory.getInt(seriesRecords, 3L * (low + (length >>> 1)))) >> 31
+              & length >>> 1;
     }
     return low;
   }
 
-  int getFirstRun(int chain) {
-    return NativeMemory.getInt(chains, 3L * chain + 1);
+  int getFirstRun(int series) {
+    return NativeMemory.getInt(seriesRecords, 3L * series + 1);
   }
 
-  int getEndRun(int chain) {
-    return NativeMemory.getInt(chains, 3L * chain + 2);
+  int getEndRun(int series) {
+    return NativeMemory.getInt(seriesRecords, 3L * series + 2);
   }
 }

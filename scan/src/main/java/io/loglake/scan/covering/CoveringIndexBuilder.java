@@ -7,8 +7,10 @@ import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
-import io.loglake.cache.column.ValueDictionary;
-import io.loglake.scan.KernelDeclinedException;
+import io.loglake.cache.dictionary.ValueDictionary;
+import io.loglake.engine.QueryContext.Counter;
+import io.loglake.scan.filter.Bitmaps;
+import io.loglake.scan.task.KernelDeclinedException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -32,16 +34,19 @@ final class CoveringIndexBuilder {
   private final long referenceMillis;
   private final int rowWidth;
 
-  /** Per chain: its first row, its first run, and the run after its last. */
-  private final IntArrayList chains = new IntArrayList();
+  /** Per series: its first row, its first run, and the run after its last. */
+  private final IntArrayList seriesRecords = new IntArrayList();
 
-  /** Per code: counts in the first pass, and the next free position in the second. */
+  /** For every 64 codes: a bit for each that has a list, and the number of earlier lists. */
+  private final long[] directory;
+
+  /** Per list: counts in the first pass, and the next free position in the second. */
   private final int[] nextEntries;
 
   private final int[] nextRows;
 
-  /** Per code: one more than the chain of its last entry, and that entry's length so far. */
-  private final int[] lastChains;
+  /** Per list: one more than the series of its last entry, and that entry's length so far. */
+  private final int[] lastSeries;
 
   private final int[] lastLengths;
 
@@ -56,9 +61,9 @@ final class CoveringIndexBuilder {
     runs = reader.getRuns();
     times = reader.getTimes();
     runOrdinals = ordinals.getRunOrdinals(reader);
-    if (ordinals.getLimit() > Slices.ORDINAL_LIMIT) {
+    if (ordinals.getLimit() > Subentries.ORDINAL_LIMIT) {
       throw new KernelDeclinedException(
-          "too many keys in a shard: keyCount=" + ordinals.getLimit());
+          Counter.DECLINED_MEMORY, "too many keys in a shard: keyCount=" + ordinals.getLimit());
     }
     int sampleCount = Math.min(TIME_SAMPLE_COUNT, runs.getRunCount());
     referenceMillis =
@@ -70,34 +75,31 @@ final class CoveringIndexBuilder {
             .findFirst()
             .orElse(0);
     rowWidth = runs.getRowCount() <= 1 << 24 ? 3 : 4;
-    int codeLimit = isOfNulls ? 1 : column.getDictionary().getCodeLimit();
-    nextEntries = new int[codeLimit];
-    nextRows = new int[codeLimit];
-    lastChains = new int[codeLimit];
-    lastLengths = new int[codeLimit];
+    directory = buildDirectory();
+    int listCount = (int) directory[directory.length - 1];
+    nextEntries = new int[listCount];
+    nextRows = new int[listCount];
+    lastSeries = new int[listCount];
+    lastLengths = new int[listCount];
   }
 
   Block buildBlock() {
     countEntries();
-    int wordCount = (nextEntries.length + 63) >>> 6;
-    long[] directory = new long[2 * wordCount + 2];
+    int wordCount = directory.length / 2 - 1;
     IntArrayList listStarts = new IntArrayList();
     int entryCount = 0;
     int rowCount = 0;
-    for (int code = 0; code < nextEntries.length; code++) {
-      if (nextEntries[code] > 0) {
-        directory[2 * (code >>> 6)] |= 1L << code;
-        listStarts.add(entryCount);
-        entryCount += nextEntries[code];
-        nextEntries[code] = entryCount - nextEntries[code];
-        rowCount += nextRows[code];
-        nextRows[code] = rowCount - nextRows[code];
-      }
-      directory[2 * (code >>> 6) + 3] = listStarts.size();
+    for (int list = 0; list < nextEntries.length; list++) {
+      listStarts.add(entryCount);
+      entryCount += nextEntries[list];
+      nextEntries[list] = entryCount - nextEntries[list];
+      rowCount += nextRows[list];
+      nextRows[list] = rowCount - nextRows[list];
     }
     listStarts.add(entryCount);
     if (entryCount > Math.max(MAX_SMALL_ENTRY_COUNT, runs.getRowCount() / MIN_ROWS_PER_ENTRY)) {
-      throw new KernelDeclinedException("too many index entries: entryCount=" + entryCount);
+      throw new KernelDeclinedException(
+          Counter.DECLINED_MEMORY, "too many index entries: entryCount=" + entryCount);
     }
     records = new long[2 * entryCount];
     sources = new int[entryCount];
@@ -105,14 +107,41 @@ final class CoveringIndexBuilder {
     writeEntries();
     return Block.create(
         new long[] {
-          entryCount, chains.size() / 3, referenceMillis, wordCount, rowWidth, runs.getRowCount()
+          entryCount,
+          seriesRecords.size() / 3,
+          referenceMillis,
+          wordCount,
+          rowWidth,
+          runs.getRowCount()
         },
         MemorySegment.ofArray(directory),
         MemorySegment.ofArray(listStarts.toIntArray()),
         MemorySegment.ofArray(records),
         MemorySegment.ofArray(sources),
         MemorySegment.ofArray(rows),
-        MemorySegment.ofArray(chains.toIntArray()));
+        MemorySegment.ofArray(seriesRecords.toIntArray()));
+  }
+
+  private long[] buildDirectory() {
+    int wordCount = Math.ceilDiv(column.getDictionary().getCodeLimit(), Long.SIZE);
+    long[] words = new long[2 * wordCount + 2];
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      int code = (int) column.getRunValue(run);
+      words[2 * (code >>> 6)] |= column.isConstant(run) && isIndexed(code) ? 1L << code : 0;
+    }
+    for (int entry = 0; entry < column.getEntryCount(); entry++) {
+      int code = (int) column.getEntry(entry);
+      words[2 * (code >>> 6)] |= isIndexed(code) ? 1L << code : 0;
+    }
+    for (int word = 0; word < wordCount; word++) {
+      words[2 * word + 3] = words[2 * word + 1] + Long.bitCount(words[2 * word]);
+    }
+    return words;
+  }
+
+  private int findList(int code) {
+    int word = code >>> 6;
+    return (int) directory[2 * word + 1] + Bitmaps.countBitsBelow(directory[2 * word], code);
   }
 
   private void countEntries() {
@@ -120,7 +149,7 @@ final class CoveringIndexBuilder {
       if (column.isConstant(run)) {
         int code = (int) column.getRunValue(run);
         if (isIndexed(code)) {
-          nextEntries[code]++;
+          nextEntries[findList(code)]++;
         }
         continue;
       }
@@ -128,37 +157,39 @@ final class CoveringIndexBuilder {
           && !column.isConstant(run - 1)
           && NativeMemory.getInt(runOrdinals, run - 1) == NativeMemory.getInt(runOrdinals, run)
           && runs.getMaxTime(run - 1) <= runs.getMinTime(run)) {
-        chains.set(chains.size() - 1, run + 1);
+        seriesRecords.set(seriesRecords.size() - 1, run + 1);
       } else {
-        chains.addElements(chains.size(), new int[] {runs.getStart(run), run, run + 1});
+        seriesRecords.addElements(
+            seriesRecords.size(), new int[] {runs.getStart(run), run, run + 1});
       }
-      int chain = chains.size() / 3 - 1;
+      int series = seriesRecords.size() / 3 - 1;
       for (int entry = column.getFirstEntry(run), end = column.getFirstEntry(run + 1);
           entry < end;
           entry++) {
         int code = (int) column.getEntry(entry);
         if (isIndexed(code)) {
-          nextEntries[code] += extendEntry(code, chain) == 0 ? 1 : 0;
-          nextRows[code]++;
+          int list = findList(code);
+          nextEntries[list] += extendEntry(list, series) == 0 ? 1 : 0;
+          nextRows[list]++;
         }
       }
     }
   }
 
   private void writeEntries() {
-    Arrays.fill(lastChains, 0);
-    for (int run = 0, chain = 0; run < runs.getRunCount(); run++) {
+    Arrays.fill(lastSeries, 0);
+    for (int run = 0, series = 0; run < runs.getRunCount(); run++) {
       if (column.isConstant(run)) {
         writeRun(run, (int) column.getRunValue(run));
         continue;
       }
-      chain += run < chains.getInt(3 * chain + 2) ? 0 : 1;
+      series += run < seriesRecords.getInt(3 * series + 2) ? 0 : 1;
       for (int offset = 0, length = runs.getLength(run), first = column.getFirstEntry(run);
           offset < length;
           offset++) {
         int code = (int) column.getEntry(first + offset);
         if (isIndexed(code)) {
-          writeRow(run, runs.getStart(run) + offset, code, extendEntry(code, chain));
+          writeRow(run, runs.getStart(run) + offset, code, series);
         }
       }
     }
@@ -177,31 +208,39 @@ final class CoveringIndexBuilder {
     records[2 * entry + 1] += length;
   }
 
-  private void writeRow(int run, int row, int code, int offset) {
-    int entry = offset == 0 ? startEntry(run, code, ~nextRows[code]) : nextEntries[code] - 1;
+  private void writeRow(int run, int row, int code, int series) {
+    int list = findList(code);
+    int offset = extendEntry(list, series);
+    int entry = offset == 0 ? startEntry(run, code, ~nextRows[list]) : nextEntries[list] - 1;
+    // Writes the mark to its lane and all later ones, so lane 3 has the mark of the last row.
     long lanes = -1L << Short.SIZE * Math.min(offset, 3);
     records[2 * entry] =
         (records[2 * entry] & ~lanes) | (TimeMarks.LANES * computeMark(run, row) & lanes);
     records[2 * entry + 1]++;
-    for (int index = 0, start = rowWidth * nextRows[code]++; index < rowWidth; index++) {
+    for (int index = 0, start = rowWidth * nextRows[list]++; index < rowWidth; index++) {
       rows[start + index] = (byte) (row >>> Byte.SIZE * index);
     }
   }
 
   private int startEntry(int run, int code, int source) {
-    int entry = nextEntries[code]++;
+    int entry = nextEntries[findList(code)]++;
+    // Only a group reads the code, and groups have 16 bits.
+
     records[2 * entry + 1] =
-        (long) NativeMemory.getInt(runOrdinals, run) << Integer.SIZE | (long) code << Short.SIZE;
+        (long) NativeMemory.getInt(runOrdinals, run) << Integer.SIZE
+            | (long) (char) code << Short.SIZE;
     sources[entry] = source;
     return entry;
   }
 
-  /** Adds a row of {@code chain} to the last entry of {@code code}; offset 0 starts a new one. */
-  private int extendEntry(int code, int chain) {
+  /** Adds a row of {@code series} to the last entry of {@code list}; offset 0 starts a new one. */
+  private int extendEntry(int list, int series) {
     int offset =
-        lastChains[code] == chain + 1 && lastLengths[code] < MAX_ENTRY_ROWS ? lastLengths[code] : 0;
-    lastChains[code] = chain + 1;
-    lastLengths[code] = offset + 1;
+        lastSeries[list] == series + 1 && lastLengths[list] < MAX_ENTRY_ROWS
+            ? lastLengths[list]
+            : 0;
+    lastSeries[list] = series + 1;
+    lastLengths[list] = offset + 1;
     return offset;
   }
 

@@ -15,7 +15,7 @@ import java.util.List;
  */
 public final class CoveringScan {
   private final EntryBatch batch = new EntryBatch();
-  private final Slices slices = new Slices();
+  private final Subentries subentries = new Subentries();
   private final GroupCounter counter = new GroupCounter();
   private final List<ValueList> valueLists = new ArrayList<>();
 
@@ -37,6 +37,7 @@ public final class CoveringScan {
     for (int bound = 0; bound < codeRanges.length; bound += 2) {
       lists[listCount] = index.countLists(codeRanges[bound]);
       lists[listCount + 1] = index.countLists(codeRanges[bound + 1]);
+      // Keeps the range only if it is not empty.
       listCount += (lists[listCount] - lists[listCount + 1]) >> 31 & 2;
     }
     if (listCount == 0) {
@@ -74,20 +75,20 @@ public final class CoveringScan {
         from < end;
         from += EntryBatch.CAPACITY) {
       batch.clipEntries(index, from, Math.min(end, from + EntryBatch.CAPACITY));
-      groups.describeEntries(batch, slices);
-      slices.addBatch(batch);
+      groups.describeEntries(batch, subentries);
+      subentries.addBatch(batch);
       for (int column = 0; column < values.length; column++) {
-        values[column].addValues(batch, slices, getValueList(column));
+        values[column].addValues(batch, subentries, getValueList(column));
       }
     }
   }
 
   /** Adds the collected rows to the groups. Without {@code countsKeys}, they need no sort. */
   public void countRows(Query query, KeyOrdinals ordinals, boolean countsKeys) {
-    prepareSlices(query.groups.getGroupLimit(), ordinals, countsKeys);
-    counter.countSlices(slices, ordinals.getLimit());
-    slices.count = 0;
-    slices.groupCount = 0;
+    prepareSubentries(query.groups.getGroupLimit(), ordinals, countsKeys);
+    counter.countSubentries(subentries, ordinals.getLimit());
+    subentries.count = 0;
+    subentries.groupCount = 0;
   }
 
   /**
@@ -96,14 +97,14 @@ public final class CoveringScan {
    */
   public int[] drainKeyGroups(Query query, KeyOrdinals ordinals, GroupCounts result) {
     for (int column = 0; column < valueLists.size(); column++) {
-      slices.addValues(column, valueLists.get(column));
+      subentries.addValues(column, valueLists.get(column));
     }
     int groupLimit = query.groups.getGroupLimit();
-    prepareSlices(groupLimit, ordinals, true);
+    prepareSubentries(groupLimit, ordinals, true);
     IntArrayList rowOrdinals = new IntArrayList();
-    counter.drainKeyGroups(slices, valueLists, groupLimit, result, rowOrdinals);
-    slices.count = 0;
-    slices.groupCount = 0;
+    counter.drainKeyGroups(subentries, valueLists, groupLimit, result, rowOrdinals);
+    subentries.count = 0;
+    subentries.groupCount = 0;
     return rowOrdinals.toIntArray();
   }
 
@@ -122,7 +123,7 @@ public final class CoveringScan {
   }
 
   public long getSizeBytes() {
-    long sizeBytes = slices.getSizeBytes() + counter.getSizeBytes();
+    long sizeBytes = subentries.getSizeBytes() + counter.getSizeBytes();
     for (ValueList list : valueLists) {
       sizeBytes += list.getSizeBytes();
     }
@@ -136,10 +137,10 @@ public final class CoveringScan {
     return valueLists.get(column);
   }
 
-  private void prepareSlices(int groupLimit, KeyOrdinals ordinals, boolean sortsByKey) {
+  private void prepareSubentries(int groupLimit, KeyOrdinals ordinals, boolean sortsByKey) {
     counter.reserveGroups(groupLimit);
     if (sortsByKey) {
-      slices.sortByKey(ordinals.getLimit());
+      subentries.sortByKey(ordinals.getLimit());
     }
   }
 }

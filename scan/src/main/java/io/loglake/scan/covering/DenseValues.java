@@ -22,15 +22,18 @@ final class DenseValues implements EntryValues {
   }
 
   @Override
-  public void addValues(EntryBatch batch, Slices slices, ValueList target) {
+  public void addValues(EntryBatch batch, Subentries subentries, ValueList target) {
     for (int position = 0; position < batch.count; position++) {
       int length = batch.lengths[position];
       if (length > 0) {
         int first = target.count + ranges.getRowCount();
         target.reserveValues(ranges.getRowCount() + length);
-        slices.readGroups(batch.slices[position], target.groups, first);
+        subentries.readGroups(batch.subentries[position], target.groups, first);
         Arrays.fill(
-            target.ordinals, first, first + length, Slices.getOrdinal(batch.slices[position]));
+            target.ordinals,
+            first,
+            first + length,
+            Subentries.getOrdinal(batch.subentries[position]));
         addRanges(index.getSource(batch.firstEntry + position), batch.starts[position], length);
       }
       if (ranges.getRowCount() >= CHUNK_ROWS) {
@@ -48,7 +51,7 @@ final class DenseValues implements EntryValues {
     Runs runs = index.reader.getRuns();
     for (int offset = start, run = 0; offset < start + length; offset++) {
       int row = index.getListedRow(~source + offset);
-      run = row < runs.getStart(run + 1) ? run : runs.findRun(row);
+      run = row < runs.getStart(run + 1) ? run : index.findRun(row);
       ranges.extendRange(run, row - runs.getStart(run), 1);
     }
   }

@@ -19,8 +19,8 @@ final class EntryBatch {
 
   final int[] lengths = new int[CAPACITY];
 
-  /** Per entry, its {@link Slices slice}. */
-  final long[] slices = new long[CAPACITY];
+  /** Per entry, its {@link Subentries subentry}. */
+  final long[] subentries = new long[CAPACITY];
 
   int firstEntry;
   int count;
@@ -37,8 +37,8 @@ final class EntryBatch {
   private int lowMark;
   private int highMark;
 
-  /** Per chain: one more than its first row in the time range, and than the row after the last. */
-  private int[] chainBounds = new int[0];
+  /** Per series: one more than its first row in the time range, and than the row after the last. */
+  private int[] seriesBounds = new int[0];
 
   void bind(CoveringIndex index, TimeRange times) {
     range = times;
@@ -51,7 +51,7 @@ final class EntryBatch {
         times.maxMillis() >= bounds.maxMillis()
             ? TimeMarks.MAX_MARK
             : TimeMarks.computeMark(times.maxMillis(), index.referenceMillis);
-    chainBounds = new int[2 * index.chainCount];
+    seriesBounds = new int[2 * index.seriesCount];
   }
 
   void clipEntries(CoveringIndex index, int from, int to) {
@@ -63,10 +63,13 @@ final class EntryBatch {
     for (int position = 0; position < to - from; position++) {
       long marks = index.getMarks(from + position);
       int earlyCount = TimeMarks.countBelow(marks, low);
+      // -1 if not all four marks are below low and the first is at most high; otherwise 0.
       int isOverlapping = (earlyCount - 4 & (char) marks - high - 1) >> 31;
       starts[position] = earlyCount;
       lengths[position] = (index.getLength(from + position) - earlyCount) & isOverlapping;
       positions[undecidedCount] = position;
+      // An overlapping entry is undecided if a mark equals low, its first three marks are
+      // below low, or its last mark is at least high.
       undecidedCount +=
           ((earlyCount - TimeMarks.countBelow(marks, low + 1)
                       | 2 - earlyCount
@@ -88,6 +91,7 @@ final class EntryBatch {
       positions[runCount] = position;
       runs[runCount] = source;
       listPositions[listCount] = position;
+      // A source is a run, or negative for a list of rows.
       runCount += ~source >>> 31;
       listCount += source >>> 31;
     }
@@ -120,26 +124,26 @@ final class EntryBatch {
   }
 
   private void clipListedRows(CoveringIndex index, int position, int firstListed) {
-    int chain = index.findChain(index.getListedRow(firstListed));
-    if (chainBounds[2 * chain] == 0) {
-      chainBounds[2 * chain] = 1 + findRow(index, chain, range.minMillis());
-      chainBounds[2 * chain + 1] =
-          highMark == TimeMarks.MAX_MARK ? 0 : 1 + findRow(index, chain, range.maxMillis() + 1);
+    int series = index.findSeries(index.getListedRow(firstListed));
+    if (seriesBounds[2 * series] == 0) {
+      seriesBounds[2 * series] = 1 + findRow(index, series, range.minMillis());
+      seriesBounds[2 * series + 1] =
+          highMark == TimeMarks.MAX_MARK ? 0 : 1 + findRow(index, series, range.maxMillis() + 1);
     }
     int length = index.getLength(firstEntry + position);
-    starts[position] = index.countRowsBefore(firstListed, length, chainBounds[2 * chain] - 1);
+    starts[position] = index.countRowsBefore(firstListed, length, seriesBounds[2 * series] - 1);
     lengths[position] =
         (highMark == TimeMarks.MAX_MARK
                 ? length
-                : index.countRowsBefore(firstListed, length, chainBounds[2 * chain + 1] - 1))
+                : index.countRowsBefore(firstListed, length, seriesBounds[2 * series + 1] - 1))
             - starts[position];
   }
 
-  /** Returns the first row of {@code chain} at or after {@code timeMillis}, or its end. */
-  private static int findRow(CoveringIndex index, int chain, long timeMillis) {
+  /** Returns the first row of {@code series} at or after {@code timeMillis}, or its end. */
+  private static int findRow(CoveringIndex index, int series, long timeMillis) {
     Runs runs = index.reader.getRuns();
-    int low = index.getFirstRun(chain);
-    for (int high = index.getEndRun(chain) - 1; low < high; ) {
+    int low = index.getFirstRun(series);
+    for (int high = index.getEndRun(series) - 1; low < high; ) {
       int middle = (low + high) >>> 1;
       if (runs.getMaxTime(middle) < timeMillis) {
         low = middle + 1;

@@ -1,7 +1,9 @@
 package io.loglake.scan.covering;
 
-import io.loglake.cache.column.ValueDictionary;
+import io.loglake.cache.dictionary.ValueDictionary;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.QueryContext.Counter;
+import io.loglake.scan.task.KernelDeclinedException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +23,8 @@ public interface EntryGroups {
 
   /** The groups of one index. */
   abstract class Reader {
-    /** Fills in the slices of {@code batch}. */
-    abstract void describeEntries(EntryBatch batch, Slices slices);
+    /** Fills in the subentries of {@code batch}. */
+    abstract void describeEntries(EntryBatch batch, Subentries subentries);
 
     /** Returns a number that depends on the first line that {@code entry} needs, to load it. */
     int loadEntry(int entry) {
@@ -31,7 +33,7 @@ public interface EntryGroups {
 
     /**
      * Returns the address of a 16-bit number per value that is its group plus {@link
-     * Slices#groupBase}, or 0 if the slices tell the group of each row.
+     * Subentries#groupBase}, or 0 if the subentries tell the group of each row.
      */
     long findValueGroups(SparseValues values) {
       return 0;
@@ -54,15 +56,20 @@ public interface EntryGroups {
 
     @Override
     public Reader bind(CoveringIndex index) {
+      // Loading this segment may have grown the dictionary.
+      if (getGroupLimit() > CoveringIndex.CODE_LIMIT) {
+        throw new KernelDeclinedException(
+            Counter.DECLINED_GROUPS, "too many groups: groupLimit=" + getGroupLimit());
+      }
       int mask = dictionary == null ? 0 : -1;
       return new Reader() {
         @Override
-        void describeEntries(EntryBatch batch, Slices slices) {
+        void describeEntries(EntryBatch batch, Subentries subentries) {
           for (int position = 0; position < batch.count; position++) {
             int entry = batch.firstEntry + position;
-            batch.slices[position] =
-                Slices.createSlice(
-                    Slices.ONE_GROUP,
+            batch.subentries[position] =
+                Subentries.createSubentry(
+                    Subentries.ONE_GROUP,
                     index.getOrdinal(entry),
                     index.getCode(entry) & mask,
                     batch.lengths[position]);

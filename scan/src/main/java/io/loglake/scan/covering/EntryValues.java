@@ -18,5 +18,5 @@ sealed interface EntryValues permits SparseValues, DenseValues {
   default void startLists(int firstList, int endList) {}
 
   /** Adds the selected values of {@code batch} to {@code target}. */
-  void addValues(EntryBatch batch, Slices slices, ValueList target);
+  void addValues(EntryBatch batch, Subentries subentries, ValueList target);
 }

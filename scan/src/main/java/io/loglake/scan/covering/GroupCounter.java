@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Counts the rows and the distinct keys of each group from {@link Slices} that are sorted by key: a
- * group counts a key when it last saw another one.
+ * Counts the rows and the distinct keys of each group from {@link Subentries} that are sorted by
+ * key: a group counts a key when it last saw another one.
  */
 final class GroupCounter {
   /** Per group: its keys in the high half and its rows in the low half. All zero between tasks. */
@@ -26,16 +26,16 @@ final class GroupCounter {
     }
   }
 
-  /** Adds the slices of one shard. The key counts are right only if they are sorted. */
-  void countSlices(Slices slices, int ordinalLimit) {
+  /** Adds the subentries of one shard. The key counts are right only if they are sorted. */
+  void countSubentries(Subentries subentries, int ordinalLimit) {
     if (stampBase > Integer.MAX_VALUE - ordinalLimit) {
       Arrays.fill(stamps, 0);
       stampBase = 1;
     }
-    if (slices.groupCount == 0) {
-      countSingleGroups(slices.items, slices.count);
+    if (subentries.groupCount == 0) {
+      countSingleGroups(subentries.items, subentries.count);
     } else {
-      countAnySlices(slices);
+      countAnySubentries(subentries);
     }
     stampBase += ordinalLimit;
   }
@@ -45,13 +45,13 @@ final class GroupCounter {
     int[] groupStamps = stamps;
     int base = stampBase;
     for (int index = 0; index < count; index++) {
-      long slice = items[index];
-      int ordinal = Slices.getOrdinal(slice);
+      long subentry = items[index];
+      int ordinal = Subentries.getOrdinal(subentry);
       addRows(
           groupTotals,
           groupStamps,
-          Slices.getTarget(slice),
-          Slices.getLength(slice),
+          Subentries.getTarget(subentry),
+          Subentries.getLength(subentry),
           base + ordinal,
           getKeyUnit(ordinal));
     }
@@ -62,21 +62,21 @@ final class GroupCounter {
     return (long) (-ordinal >>> 31) << Integer.SIZE;
   }
 
-  private void countAnySlices(Slices slices) {
-    long[] items = slices.items;
-    for (int index = 0; index < slices.count; index++) {
-      long slice = items[index];
-      int ordinal = Slices.getOrdinal(slice);
+  private void countAnySubentries(Subentries subentries) {
+    long[] items = subentries.items;
+    for (int index = 0; index < subentries.count; index++) {
+      long subentry = items[index];
+      int ordinal = Subentries.getOrdinal(subentry);
       int stamp = stampBase + ordinal;
       long keyUnit = getKeyUnit(ordinal);
-      int target = Slices.getTarget(slice);
-      int length = Slices.getLength(slice);
-      if (Slices.getKind(slice) == Slices.ONE_GROUP) {
+      int target = Subentries.getTarget(subentry);
+      int length = Subentries.getLength(subentry);
+      if (Subentries.getKind(subentry) == Subentries.ONE_GROUP) {
         addRows(totals, stamps, target, length, stamp, keyUnit);
-      } else if (Slices.getKind(slice) == Slices.ROW_GROUPS) {
-        countRowGroups(slices.groups, target, target + length, stamp, keyUnit);
+      } else if (Subentries.getKind(subentry) == Subentries.ROW_GROUPS) {
+        countRowGroups(subentries.groups, target, target + length, stamp, keyUnit);
       } else {
-        countPairs(slices, target, target + 2 * length, stamp, keyUnit);
+        countPairs(subentries, target, target + 2 * length, stamp, keyUnit);
       }
     }
   }
@@ -89,9 +89,9 @@ final class GroupCounter {
     }
   }
 
-  private void countPairs(Slices slices, int from, int to, int stamp, long keyUnit) {
-    char[] pairs = slices.groups;
-    int base = slices.groupBase;
+  private void countPairs(Subentries subentries, int from, int to, int stamp, long keyUnit) {
+    char[] pairs = subentries.groups;
+    int base = subentries.groupBase;
     long[] groupTotals = totals;
     int[] groupStamps = stamps;
     for (int position = from; position < to; position += 2) {
@@ -107,6 +107,7 @@ final class GroupCounter {
 
   private static void addRows(
       long[] totals, int[] stamps, int group, int rowCount, int stamp, long keyUnit) {
+    // Also adds keyUnit if the group last saw another stamp.
     totals[group] += rowCount + (-(long) (stamps[group] ^ stamp) >> 63 & keyUnit);
     stamps[group] = stamp;
   }
@@ -120,6 +121,7 @@ final class GroupCounter {
     int count = 0;
     for (int group = 0; group < groupLimit; group++) {
       keyGroups[count] = group;
+      // Keeps the group if its total is positive.
       count += (int) (-totals[group] >>> 63);
     }
     return count;
@@ -133,32 +135,37 @@ final class GroupCounter {
   }
 
   /**
-   * Adds a row to {@code result} for each key and group of the sorted slices, and its key to {@code
-   * ordinals}. The group of each value becomes its row in {@code result}.
+   * Adds a row to {@code result} for each key and group of the sorted subentries, and its key to
+   * {@code ordinals}. The group of each value becomes its row in {@code result}.
    */
   void drainKeyGroups(
-      Slices slices,
+      Subentries subentries,
       List<ValueList> valueLists,
       int groupLimit,
       GroupCounts result,
       IntArrayList ordinals) {
-    long[] items = slices.items;
-    for (int index = 0; index < slices.count; ) {
-      int ordinal = Slices.getOrdinal(items[index]);
-      int firstSlice = index;
+    long[] items = subentries.items;
+    for (int index = 0; index < subentries.count; ) {
+      int ordinal = Subentries.getOrdinal(items[index]);
+      int firstSubentry = index;
       long elementCount = 0;
-      for (; index < slices.count && Slices.getOrdinal(items[index]) == ordinal; index++) {
+      for (; index < subentries.count && Subentries.getOrdinal(items[index]) == ordinal; index++) {
         elementCount +=
-            Slices.getKind(items[index]) == Slices.ROW_GROUPS ? Slices.getLength(items[index]) : 0;
+            Subentries.getKind(items[index]) == Subentries.ROW_GROUPS
+                ? Subentries.getLength(items[index])
+                : 0;
       }
       // A key with more rows than there are groups finds its groups faster in one pass afterwards.
       boolean isLarge = elementCount > groupLimit;
       int count = 0;
-      for (int item = firstSlice; item < index; item++) {
-        if (isLarge && Slices.getKind(items[item]) == Slices.ROW_GROUPS) {
-          countRows(slices.groups, Slices.getTarget(items[item]), Slices.getLength(items[item]));
+      for (int item = firstSubentry; item < index; item++) {
+        if (isLarge && Subentries.getKind(items[item]) == Subentries.ROW_GROUPS) {
+          countRows(
+              subentries.groups,
+              Subentries.getTarget(items[item]),
+              Subentries.getLength(items[item]));
         } else {
-          count = addKeySlice(slices, items[item], count);
+          count = addKeySubentry(subentries, items[item], count);
         }
       }
       count = isLarge ? listGroups(groupLimit) : count;
@@ -167,11 +174,11 @@ final class GroupCounter {
         stamps[keyGroups[item]] = result.groups.size() + item;
         ordinals.add(ordinal);
       }
-      for (int item = firstSlice; item < index; item++) {
-        if (Slices.getKind(items[item]) == Slices.VALUES) {
+      for (int item = firstSubentry; item < index; item++) {
+        if (Subentries.getKind(items[item]) == Subentries.VALUES) {
           valueLists
-              .get(Slices.getLength(items[item]))
-              .mapGroups(Slices.getTarget(items[item]), stamps);
+              .get(Subentries.getLength(items[item]))
+              .mapGroups(Subentries.getTarget(items[item]), stamps);
         }
       }
       for (int item = 0; item < count; item++) {
@@ -181,22 +188,23 @@ final class GroupCounter {
     }
   }
 
-  /** Adds the rows of {@code slice}, and lists its new groups after the first {@code count}. */
-  private int addKeySlice(Slices slices, long slice, int count) {
-    int target = Slices.getTarget(slice);
-    int length = Slices.getLength(slice);
-    char[] groups = slices.groups;
-    switch (Slices.getKind(slice)) {
-      case Slices.ONE_GROUP -> count = addKeyRows(target, length, count);
-      case Slices.ROW_GROUPS -> {
+  /** Adds the rows of {@code subentry}, and lists its new groups after the first {@code count}. */
+  private int addKeySubentry(Subentries subentries, long subentry, int count) {
+    int target = Subentries.getTarget(subentry);
+    int length = Subentries.getLength(subentry);
+    char[] groups = subentries.groups;
+    switch (Subentries.getKind(subentry)) {
+      case Subentries.ONE_GROUP -> count = addKeyRows(target, length, count);
+      case Subentries.ROW_GROUPS -> {
         for (int position = target; position < target + length; position++) {
           count = addKeyRows(groups[position], 1, count);
         }
       }
-      case Slices.COUNTED_GROUPS -> {
+      case Subentries.COUNTED_GROUPS -> {
         for (int position = target; position < target + 2 * length; position += 2) {
           count =
-              addKeyRows((char) (groups[position] - slices.groupBase), groups[position + 1], count);
+              addKeyRows(
+                  (char) (groups[position] - subentries.groupBase), groups[position + 1], count);
         }
       }
       default -> {}
@@ -208,16 +216,15 @@ final class GroupCounter {
     long total = totals[group];
     totals[group] = total + rowCount;
     keyGroups[count] = group;
+    // Keeps the group if its total was 0.
     return count + (int) ((total - 1) >>> 63);
   }
 
   private void moveTotals(int count, GroupCounts result) {
     result.groups.addElements(result.groups.size(), keyGroups, 0, count);
-    int first = result.totals.size();
-    result.totals.size(first + count);
-    long[] target = result.totals.elements();
+
     for (int item = 0; item < count; item++) {
-      target[first + item] = totals[keyGroups[item]];
+      result.totals.add(totals[keyGroups[item]]);
       totals[keyGroups[item]] = 0;
     }
   }

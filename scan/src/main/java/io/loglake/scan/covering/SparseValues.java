@@ -4,6 +4,7 @@ import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.CachedColumn;
+import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.core.table.Column;
@@ -84,12 +85,12 @@ final class SparseValues implements EntryValues {
   }
 
   @Override
-  public void addValues(EntryBatch batch, Slices slices, ValueList target) {
+  public void addValues(EntryBatch batch, Subentries subentries, ValueList target) {
     int from = target.count;
     target.reserveValues(endValue - nextValue);
     int recordBytes = POSITION_BYTES + width;
     selectValues(batch, target);
-    findGroups(batch.slices, slices, target, from);
+    findGroups(batch.subentries, subentries, target, from);
     long[] values = target.values;
     for (int item = from; item < target.count; item++) {
       values[item] =
@@ -99,7 +100,7 @@ final class SparseValues implements EntryValues {
     }
   }
 
-  /** Lists each value as its number, its position in the batch and its offset in the slice. */
+  /** Lists each value as its number, its position in the batch and its offset in the subentry. */
   private void selectValues(EntryBatch batch, ValueList target) {
     long[] selected = target.values;
     int[] starts = batch.starts;
@@ -119,29 +120,31 @@ final class SparseValues implements EntryValues {
       }
       int offset = (char) (bits >>> 32) - starts[position];
       selected[count] = (long) value << 32 | position << 16 | offset;
+      // Keeps the value if 0 <= offset < lengths[position].
       count += (~offset & (offset - lengths[position])) >>> 31;
     }
   }
 
-  private void findGroups(long[] batchSlices, Slices slices, ValueList target, int from) {
+  private void findGroups(
+      long[] batchSubentries, Subentries subentries, ValueList target, int from) {
     long[] selected = target.values;
     int[] groups = target.groups;
     int[] ordinals = target.ordinals;
     int to = target.count;
     for (int item = from; item < to; item++) {
-      long slice = batchSlices[(int) selected[item] >>> 16];
-      int group = Slices.getTarget(slice);
-      ordinals[item] = Slices.getOrdinal(slice);
+      long subentry = batchSubentries[(int) selected[item] >>> 16];
+      int group = Subentries.getTarget(subentry);
+      ordinals[item] = Subentries.getOrdinal(subentry);
       groups[item] =
-          Slices.getKind(slice) == Slices.ROW_GROUPS
-              ? slices.groups[group + (char) selected[item]]
+          Subentries.getKind(subentry) == Subentries.ROW_GROUPS
+              ? subentries.groups[group + (char) selected[item]]
               : group;
     }
     for (int item = from; item < to && valueGroups != 0; item++) {
       groups[item] =
           (char)
               (NativeMemory.getUnsignedShort(valueGroups, selected[item] >>> 32)
-                  - slices.groupBase);
+                  - subentries.groupBase);
     }
   }
 
@@ -156,17 +159,17 @@ final class SparseValues implements EntryValues {
             .order(ByteOrder.LITTLE_ENDIAN);
     IntArrayList listStarts = new IntArrayList();
     int[] rows = index.createRowBuffer();
+    int[] offsets = index.createRowBuffer();
     int count = 0;
     for (int entry = 0; entry < index.entryCount; entry++) {
       if (entry == index.getFirstEntry(listStarts.size())) {
         listStarts.add(count);
       }
-      for (int offset = 0, length = index.readRows(entry, rows); offset < length; offset++) {
-        if (Bitmaps.isSet(rowValues.nonNullRows, rows[offset])) {
-          int start = (POSITION_BYTES + width) * count++;
-          records.putInt(start, entry).putChar(start + Integer.BYTES, (char) offset);
-          records.putLong(start + POSITION_BYTES, rowValues.getValue(rows[offset]) - rowValues.min);
-        }
+      int length = rowValues.listValueRows(index, entry, rows, offsets);
+      for (int value = 0; value < length; value++) {
+        int start = (POSITION_BYTES + width) * count++;
+        records.putInt(start, entry).putChar(start + Integer.BYTES, (char) offsets[value]);
+        records.putLong(start + POSITION_BYTES, rowValues.getValue(rows[value]) - rowValues.min);
       }
     }
     listStarts.add(count);
@@ -192,22 +195,16 @@ final class SparseValues implements EntryValues {
     RowValues(SegmentReader reader, Column column) {
       Runs runs = reader.getRuns();
       CachedColumn source = reader.getColumn(column);
-      nonNullRows = Bitmaps.createEmpty(runs.getRowCount());
+      nonNullRows = Bitmaps.createEmpty(runs.getRowCount() + Long.SIZE);
       RowRanges ranges = new RowRanges();
       int maxValueCount = runs.getRowCount() / MIN_ROWS_PER_VALUE;
-      for (int run = 0, row = 0;
+      for (int run = 0;
           run < runs.getRunCount() && values.size() <= maxValueCount;
           ranges.clear()) {
         for (; run < runs.getRunCount() && ranges.getRowCount() < CHUNK_ROWS; run++) {
-          ranges.addRange(run, 0, runs.getLength(run));
+          addCandidateRows(source, run, runs.getLength(run), ranges);
         }
-        LongVector chunk = (LongVector) source.readValues(ranges);
-        for (int position = 0; position < chunk.size(); position++, row++) {
-          if (!chunk.isNull(position)) {
-            Bitmaps.setBit(nonNullRows, row);
-            values.add(chunk.values()[position]);
-          }
-        }
+        addValues(runs, ranges, (LongVector) source.readValues(ranges));
       }
       isDense = values.size() > maxValueCount;
       firstValueByWord = new int[nonNullRows.length + 1];
@@ -218,9 +215,64 @@ final class SparseValues implements EntryValues {
       span = values.longStream().max().orElse(0) - min;
     }
 
+    /** Adds the rows of {@code run}, except those that a sparse column stores as NULL. */
+    private static void addCandidateRows(
+        CachedColumn source, int run, int length, RowRanges ranges) {
+      if (source instanceof FixedColumn fixed && fixed.isSparse() && fixed.getRunValue(run) == 0) {
+        for (int entry = fixed.getFirstEntry(run), end = fixed.getFirstEntry(run + 1);
+            entry < end;
+            entry++) {
+          ranges.addRange(run, fixed.getEntryOffset(entry), 1);
+        }
+      } else {
+        ranges.addRange(run, 0, length);
+      }
+    }
+
+    private void addValues(Runs runs, RowRanges ranges, LongVector chunk) {
+      for (int range = 0, position = 0; range < ranges.getCount(); range++) {
+        int row = runs.getStart(ranges.getRun(range)) + ranges.getOffset(range);
+        for (int end = position + ranges.getLength(range); position < end; position++, row++) {
+          if (!chunk.isNull(position)) {
+            Bitmaps.setBit(nonNullRows, row);
+            values.add(chunk.values()[position]);
+          }
+        }
+      }
+    }
+
+    /**
+     * Writes the non-NULL rows of {@code entry} and their offsets in it, and returns their count.
+     */
+    int listValueRows(CoveringIndex index, int entry, int[] rows, int[] offsets) {
+      int length = index.getLength(entry);
+      int source = index.getSource(entry);
+      int count = 0;
+      if (source < 0) {
+        for (int offset = 0; offset < length; offset++) {
+          rows[count] = index.getListedRow(~source + offset);
+          offsets[count] = offset;
+          count += Bitmaps.isSet(nonNullRows, rows[count]) ? 1 : 0;
+        }
+        return count;
+      }
+      int firstRow = index.reader.getRuns().getStart(source);
+      for (int start = 0; start < length; start += Long.SIZE) {
+        for (long bits =
+                Bitmaps.readBits(nonNullRows, firstRow + start)
+                    & Bitmaps.getLowBits(length - start);
+            bits != 0;
+            bits &= bits - 1, count++) {
+          offsets[count] = start + Long.numberOfTrailingZeros(bits);
+          rows[count] = firstRow + offsets[count];
+        }
+      }
+      return count;
+    }
+
     long getValue(int row) {
       return values.getLong(
-          firstValueByWord[row >>> 6] + Long.bitCount(nonNullRows[row >>> 6] & ~(-1L << row)));
+          firstValueByWord[row >>> 6] + Bitmaps.countBitsBelow(nonNullRows[row >>> 6], row));
     }
   }
 }

@@ -10,15 +10,16 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
 import it.unimi.dsi.fastutil.chars.CharArrayList;
+import java.io.Reader;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Groups by time bins of a fixed width. Its part of the index cuts each entry into pieces at the
- * boundaries of the bins. A piece is the low 16 bits of its bin's number and a row count. Those
- * bits tell apart the at most 65,536 bins of a query.
+ * Groups by time bins of a fixed width. Its part of the index has a bin pair for each entry and bin
+ * with rows: the low 16 bits of the bin's number and a row count. Those bits tell apart the at most
+ * 65,536 bins of a query.
  */
 public final class TimeGroups implements EntryGroups {
   private final Bins bins;
@@ -69,100 +70,117 @@ public final class TimeGroups implements EntryGroups {
 
   @Override
   public Reader bind(CoveringIndex index) {
-    return new PieceReader(index, index.getPart(bins, () -> buildBlock(index)));
+    return new BinPairReader(index, index.getPart(bins, () -> buildBlock(index)));
   }
 
   private Block buildBlock(CoveringIndex index) {
-    int[] binByRow = computeRowBins(index.reader);
-    int[] firstPieces = new int[index.entryCount + 1];
-    CharArrayList pieces = new CharArrayList();
-    int[] rows = index.createRowBuffer();
+    char[] binByRow = computeRowBins(index.reader);
+    int[] firstBinPairs = new int[index.entryCount + 1];
+    CharArrayList binPairs = new CharArrayList();
+    char[] listedBins = new char[Math.min(binByRow.length, CoveringIndexBuilder.MAX_ENTRY_ROWS)];
     for (int entry = 0; entry < index.entryCount; entry++) {
-      for (int offset = 0, length = index.readRows(entry, rows); offset < length; ) {
-        int start = offset;
-        int bin = binByRow[rows[offset]];
-        while (offset < length && binByRow[rows[offset]] == bin) {
-          offset++;
+      int source = index.getSource(entry);
+      int length = index.getLength(entry);
+      if (source >= 0) {
+        addBinPairs(binByRow, index.reader.getRuns().getStart(source), length, binPairs);
+      } else {
+        for (int offset = 0; offset < length; offset++) {
+          listedBins[offset] = binByRow[index.getListedRow(~source + offset)];
         }
-        pieces.add((char) bin);
-        pieces.add((char) (offset - start));
+        addBinPairs(listedBins, 0, length, binPairs);
       }
-      firstPieces[entry + 1] = pieces.size() / 2;
+      firstBinPairs[entry + 1] = binPairs.size() / 2;
     }
     return Block.create(
         new long[0],
-        MemorySegment.ofArray(firstPieces),
-        MemorySegment.ofArray(pieces.toCharArray()));
+        MemorySegment.ofArray(firstBinPairs),
+        MemorySegment.ofArray(binPairs.toCharArray()));
+  }
+
+  private static void addBinPairs(char[] rowBins, int from, int length, CharArrayList binPairs) {
+    for (int row = from, end = from + length; row < end; ) {
+      // The first row that differs from the next one is the last of its bin.
+      int lastOffset = Arrays.mismatch(rowBins, row, end - 1, rowBins, row + 1, end);
+      int count = lastOffset < 0 ? end - row : lastOffset + 1;
+      binPairs.add(rowBins[row]);
+      binPairs.add((char) count);
+      row += count;
+    }
   }
 
   /** Returns the low bits of the bin of each row. */
-  private int[] computeRowBins(SegmentReader reader) {
+  private char[] computeRowBins(SegmentReader reader) {
     Runs runs = reader.getRuns();
     TimeColumn column = reader.getTimes();
-    int[] binByRow = new int[runs.getRowCount()];
+    char[] binByRow = new char[runs.getRowCount()];
     for (int run = 0; run < runs.getRunCount(); run++) {
-      long runTime = runs.getMinTime(run);
-      for (int row = runs.getStart(run), end = runs.getStart(run + 1); row < end; ) {
-        long bin = bins.findBin(runTime + column.getOffset(row));
-        long endOffset = (bin + 1) * bins.widthMillis + bins.originMillis - runTime;
-        do {
-          binByRow[row++] = (int) bin;
-        } while (row < end && column.getOffset(row) < endOffset);
-      }
+      computeRunBins(runs, column, run, binByRow);
     }
     return binByRow;
   }
 
-  private final class PieceReader extends Reader {
-    private final CoveringIndex index;
-    private final long firstPieces;
-    private final long pieces;
+  private void computeRunBins(Runs runs, TimeColumn column, int run, char[] binByRow) {
+    long runTime = runs.getMinTime(run);
+    for (int row = runs.getStart(run), end = runs.getStart(run + 1); row < end; ) {
+      long bin = bins.findBin(runTime + column.getOffset(row));
+      long endOffset = (bin + 1) * bins.widthMillis + bins.originMillis - runTime;
+      do {
+        binByRow[row++] = (char) bin;
+      } while (row < end && column.getOffset(row) < endOffset);
+    }
+  }
 
-    PieceReader(CoveringIndex index, Block block) {
+  private final class BinPairReader extends Reader {
+    private final CoveringIndex index;
+    private final long firstBinPairs;
+    private final long binPairs;
+
+    BinPairReader(CoveringIndex index, Block block) {
       this.index = index;
-      firstPieces = block.getSection(0);
-      pieces = block.getSection(1);
+      firstBinPairs = block.getSection(0);
+      binPairs = block.getSection(1);
     }
 
     @Override
     int loadEntry(int entry) {
-      return NativeMemory.getInt(pieces, getFirstPiece(entry));
+      return NativeMemory.getInt(binPairs, getFirstBinPair(entry));
     }
 
     @Override
-    void describeEntries(EntryBatch batch, Slices slices) {
-      int firstPiece = getFirstPiece(batch.firstEntry);
-      int elementCount = 2 * (getFirstPiece(batch.firstEntry + batch.count) - firstPiece);
-      slices.reserveGroups(elementCount);
-      slices.groupBase = (char) firstBin;
+    void describeEntries(EntryBatch batch, Subentries subentries) {
+      int firstBinPair = getFirstBinPair(batch.firstEntry);
+      int elementCount = 2 * (getFirstBinPair(batch.firstEntry + batch.count) - firstBinPair);
+      subentries.reserveGroups(elementCount);
+      subentries.groupBase = (char) firstBin;
       CodeMatcher.copyShorts(
-          pieces + 4L * firstPiece, elementCount, slices.groups, slices.groupCount);
-      int distance = slices.groupCount - 2 * firstPiece;
-      slices.groupCount += elementCount;
+          binPairs + 4L * firstBinPair, elementCount, subentries.groups, subentries.groupCount);
+      int distance = subentries.groupCount - 2 * firstBinPair;
+      subentries.groupCount += elementCount;
       int clippedCount = 0;
       for (int position = 0; position < batch.count; position++) {
         int entry = batch.firstEntry + position;
-        int piece = getFirstPiece(entry);
+        int binPair = getFirstBinPair(entry);
         int length = batch.lengths[position];
-        batch.slices[position] =
-            Slices.createSlice(
-                Slices.COUNTED_GROUPS,
+        batch.subentries[position] =
+            Subentries.createSubentry(
+                Subentries.COUNTED_GROUPS,
                 index.getOrdinal(entry),
-                2 * piece + distance,
-                getFirstPiece(entry + 1) - piece);
+                2 * binPair + distance,
+                getFirstBinPair(entry + 1) - binPair);
         batch.positions[clippedCount] = position;
+        // Keeps the position if the time range has some, but not all, rows of the entry.
         clippedCount += (-length & length - index.getLength(entry)) >>> 31;
       }
       for (int item = 0; item < clippedCount; item++) {
-        clipPieces(batch, batch.positions[item], slices.groups);
+        clipBinPairs(batch, batch.positions[item], subentries.groups);
       }
     }
 
-    /** Removes the rows outside the time range from the copied pieces of one entry. */
-    private void clipPieces(EntryBatch batch, int position, char[] pairs) {
-      long slice = batch.slices[position];
-      int first = Slices.getTarget(slice);
-      int last = first + 2 * Slices.getLength(slice) - 2;
+    /** Removes the rows outside the time range from the copied bin pairs of one entry. */
+    private void clipBinPairs(EntryBatch batch, int position, char[] pairs) {
+      long subentry = batch.subentries[position];
+      int first = Subentries.getTarget(subentry);
+      int last = first + 2 * Subentries.getLength(subentry) - 2;
       int headRows = batch.starts[position];
       int tailRows =
           index.getLength(batch.firstEntry + position) - headRows - batch.lengths[position];
@@ -174,9 +192,12 @@ public final class TimeGroups implements EntryGroups {
         tailRows -= pairs[last + 1];
       }
       pairs[last + 1] -= (char) tailRows;
-      batch.slices[position] =
-          Slices.createSlice(
-              Slices.COUNTED_GROUPS, Slices.getOrdinal(slice), first, (last - first) / 2 + 1);
+      batch.subentries[position] =
+          Subentries.createSubentry(
+              Subentries.COUNTED_GROUPS,
+              Subentries.getOrdinal(subentry),
+              first,
+              (last - first) / 2 + 1);
     }
 
     @Override
@@ -188,26 +209,26 @@ public final class TimeGroups implements EntryGroups {
 
     private Block buildValueBins(SparseValues values) {
       char[] valueBins = new char[values.valueCount];
-      for (int value = 0, entry = -1, piece = 0, start = 0; value < valueBins.length; value++) {
+      for (int value = 0, entry = -1, binPair = 0, start = 0; value < valueBins.length; value++) {
         if (values.getEntry(value) != entry) {
           entry = values.getEntry(value);
-          piece = getFirstPiece(entry);
+          binPair = getFirstBinPair(entry);
           start = 0;
         }
-        while (values.getOffset(value) >= start + getPieceLength(piece)) {
-          start += getPieceLength(piece++);
+        while (values.getOffset(value) >= start + getBinPairLength(binPair)) {
+          start += getBinPairLength(binPair++);
         }
-        valueBins[value] = (char) NativeMemory.getUnsignedShort(pieces, 2L * piece);
+        valueBins[value] = (char) NativeMemory.getUnsignedShort(binPairs, 2L * binPair);
       }
       return Block.create(new long[0], MemorySegment.ofArray(valueBins));
     }
 
-    private int getFirstPiece(int entry) {
-      return NativeMemory.getInt(firstPieces, entry);
+    private int getFirstBinPair(int entry) {
+      return NativeMemory.getInt(firstBinPairs, entry);
     }
 
-    private int getPieceLength(int piece) {
-      return NativeMemory.getUnsignedShort(pieces, 2L * piece + 1);
+    private int getBinPairLength(int binPair) {
+      return NativeMemory.getUnsignedShort(binPairs, 2L * binPair + 1);
     }
   }
 }

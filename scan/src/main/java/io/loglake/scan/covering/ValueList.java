@@ -19,7 +19,7 @@ public final class ValueList {
 
   void reserveValues(int additionCount) {
     if (values.length - count <= additionCount) {
-      values = Arrays.copyOf(values, Slices.computeCapacity(count + additionCount + 1));
+      values = Arrays.copyOf(values, Subentries.computeCapacity(count + additionCount + 1));
       groups = Arrays.copyOf(groups, values.length);
       ordinals = Arrays.copyOf(ordinals, values.length);
     }

@@ -1,8 +1,10 @@
 package io.loglake.scan.filter;
 
+import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.Prefetcher;
+import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
 import java.lang.foreign.MemorySegment;
 
@@ -13,25 +15,19 @@ public final class BitmapFilter implements RowFilter {
   private final long allBitmap;
   private final long rowBitmap;
 
-  BitmapFilter(Block block, Runs runs) {
+  public BitmapFilter(Block block, Runs runs) {
     this.runs = runs;
     anyBitmap = block.getSection(0);
     allBitmap = block.getSection(1);
     rowBitmap = block.getSection(2);
   }
 
-  /** Evaluates {@code filter} on every row. */
-  static Block buildBlock(Runs runs, RowFilter filter) {
-    Selection selection = Selection.selectAll(runs).restrict(filter);
-    long[] rows = Bitmaps.createEmpty(runs.getRowCount() + Long.SIZE);
-    for (int run = 0; run < runs.getRunCount(); run++) {
-      if (Bitmaps.isSet(selection.getAnyRuns(), run)) {
-        for (int offset = 0, length = runs.getLength(run); offset < length; offset += Long.SIZE) {
-          Bitmaps.writeBits(
-              rows, runs.getStart(run) + offset, selection.matchRows(run, offset, length));
-        }
-      }
-    }
+  /** Finds all rows of {@code column} that have one of {@code codes}. */
+  static Block buildBlock(SegmentReader reader, FixedColumn column, IntegerSet codes) {
+    Selection allRows = Selection.selectAll(reader.getRuns());
+    long[] rows = allRows.createRowBitmap(reader);
+    StoredValueScan.restrictRowsOnce(reader, column, codes, rows);
+    Selection selection = allRows.selectRows(rows, reader);
     return Block.create(
         new long[0],
         MemorySegment.ofArray(selection.getAnyRuns()),
@@ -55,6 +51,18 @@ public final class BitmapFilter implements RowFilter {
   @Override
   public long matchRows(int run, int offset) {
     return NativeMemory.getBits(rowBitmap, runs.getStart(run) + offset);
+  }
+
+  @Override
+  public boolean hasRowWords() {
+    return true;
+  }
+
+  @Override
+  public void restrictRowWords(long[] candidates) {
+    for (int word = 0; word < candidates.length; word++) {
+      candidates[word] &= NativeMemory.getLong(rowBitmap, word);
+    }
   }
 
   @Override

@@ -1,35 +1,22 @@
 package io.loglake.scan.filter;
 
-import com.google.common.hash.Hashing;
 import io.loglake.cache.SegmentReader;
-import io.loglake.cache.TableCache;
 import io.loglake.cache.block.Block;
-import io.loglake.cache.column.ValueDictionary;
-import io.loglake.core.Json;
-import io.loglake.core.LogLakeException;
+import io.loglake.cache.column.FixedColumn;
+import io.loglake.cache.column.Runs;
+import io.loglake.cache.dictionary.ValueDictionary;
 import io.loglake.core.table.Column;
-import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
-import io.loglake.core.vector.Batch;
-import io.loglake.core.vector.ColumnVector;
-import io.loglake.core.vector.ObjectVector;
 import io.loglake.engine.Evaluator;
 import io.loglake.engine.ExpressionCompiler;
-import io.loglake.engine.QueryContext;
 import io.loglake.engine.plan.Expression;
-import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
-import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One conjunct of a query, which binds to each segment in turn. Not thread-safe. */
+/** One conjunct of a query, which is applied to each segment in turn. Not thread-safe. */
 public final class Condition {
   /**
    * A step or a FILTER clause is evaluated on every selected run, so even a sparse bitmap saves
@@ -40,60 +27,45 @@ public final class Condition {
   /** The literals of a WHERE clause vary, and the bitmap of each takes 1/8 byte a row. */
   private static final int MAX_ROWS_PER_WHERE_MATCH = 80;
 
-  /** The cache keeps names on the heap, so a larger predicate is named by its digest. */
-  private static final long MAX_NAME_BYTES = 1024;
+  /** With shorter runs, a scan of the codes costs less than following a run index. */
+  private static final int MIN_INDEXED_RUN_LENGTH = 8;
 
-  private static final long NODE_BYTES = 32;
+  private static final int MAX_RUN_INDEX_VALUES = 256;
 
-  private final int maxRowsPerMatch;
-  private final TableCache table;
+  final FilterContext context;
+  final Expression predicate;
+  final boolean isDeterministic;
+  private final boolean isInWhereClause;
   private final List<Column> columns;
-  private final Expression predicate;
   private final @Nullable Set<@Nullable Object> values;
-  private @Nullable Evaluator evaluator;
   private final BlockName name;
-  private final boolean isDeterministic;
-  private final boolean isFrequent;
-  private CodeFilters.@Nullable CodeSet codes;
-  private int evaluatedCodeLimit;
+  private @Nullable Evaluator evaluator;
+  private @Nullable RowScan rowScan;
+  private @Nullable Boolean isFrequent;
+  private @Nullable KnownCodes knownCodes;
 
-  /**
-   * The column references of {@code predicate} index {@code scanColumns}.
-   *
-   * @param isFrequent tells from a predicate's name whether its result is worth caching
-   */
+  private record KnownCodes(ValueDictionary dictionary, int codeLimit, IntegerSet codes) {}
+
+  /** The column references of {@code predicate} index {@code scanColumns}. */
   public Condition(
-      TableCache table,
+      FilterContext context,
       List<Column> scanColumns,
       Expression predicate,
-      boolean isInWhereClause,
-      Predicate<BlockName> isFrequent) {
-    maxRowsPerMatch = isInWhereClause ? MAX_ROWS_PER_WHERE_MATCH : MAX_ROWS_PER_STEP_MATCH;
-    this.table = table;
+      boolean isInWhereClause) {
+    this.context = context;
+    this.isInWhereClause = isInWhereClause;
     List<Integer> indexes = Expressions.findColumns(predicate).stream().boxed().toList();
     columns = indexes.stream().map(scanColumns::get).toList();
     this.predicate =
         Expressions.replaceColumns(
             predicate,
             reference -> new ColumnReference(indexes.indexOf(reference.index()), reference.type()));
-    values = columns.size() == 1 ? extractValues(this.predicate, 0) : null;
+    values = columns.size() == 1 ? Comparisons.extractValues(this.predicate, 0) : null;
     isDeterministic = Expressions.isDeterministic(predicate);
     name =
         BlockName.of(
             columns.stream().map(Column::fieldId).toList(),
-            estimateBytes(this.predicate) > MAX_NAME_BYTES
-                ? Hashing.sha256().hashBytes(Json.encode(this.predicate))
-                : values != null ? values : this.predicate);
-    this.isFrequent = isDeterministic && values == null && isFrequent.test(name);
-  }
-
-  private static long estimateBytes(Expression expression) {
-    return NODE_BYTES
-        + switch (expression) {
-          case Call call -> call.arguments().stream().mapToLong(Condition::estimateBytes).sum();
-          case Literal literal -> ObjectVector.estimateBytes(literal.value());
-          case ColumnReference _ -> 0;
-        };
+            values != null ? values : this.predicate);
   }
 
   /** Returns a name that is equal for equal predicates, or null if the result may vary. */
@@ -101,51 +73,12 @@ public final class Condition {
     return isDeterministic ? name : null;
   }
 
-  /**
-   * Returns the boxed values, with null for NULL, for which {@code predicate} is true, if it only
-   * compares the column {@code columnIndex} with literals for equality; otherwise null.
-   */
-  public static @Nullable Set<@Nullable Object> extractValues(
-      Expression predicate, int columnIndex) {
-    if (!(predicate instanceof Call call)) {
-      return null;
-    }
-    List<Expression> arguments = call.arguments();
-    Set<@Nullable Object> values = new HashSet<>();
-    if (call.function().equals("or")) {
-      for (Expression argument : arguments) {
-        Set<@Nullable Object> alternatives = extractValues(argument, columnIndex);
-        if (alternatives == null) {
-          return null;
-        }
-        values.addAll(alternatives);
-      }
-      return values;
-    }
-    if (!Set.of("=", "in", "is_null").contains(call.function())
-        || !isColumn(arguments.getFirst(), columnIndex)) {
-      return null;
-    }
-    if (call.function().equals("is_null")) {
-      values.add(null);
-    }
-    for (Expression candidate : arguments.subList(1, arguments.size())) {
-      if (!(candidate instanceof Literal literal)) {
-        return null;
-      }
-      if (literal.value() != null) {
-        values.add(literal.value());
-      }
-    }
-    return values;
-  }
-
   /** Returns the columns that {@link #getEvaluator} expects. */
   public List<Column> getColumns() {
     return columns;
   }
 
-  /** Returns the result of {@link #extractValues} for the only column. */
+  /** Returns the result of {@link Comparisons#extractValues} for the only column. */
   public @Nullable Set<@Nullable Object> getValues() {
     return values;
   }
@@ -165,87 +98,136 @@ public final class Condition {
         && isDeterministic;
   }
 
+  /** Returns whether the cache has the columns of this condition in a segment, or a value index. */
+  public boolean isInCache(SegmentReader reader) {
+    return columns.stream().allMatch(reader::isCached)
+        || getRowScan().findValueIndex(reader) != null;
+  }
+
   /**
    * Returns the matching codes so far of a condition that {@link #isOnCodes}, as ascending pairs of
-   * a first code and the code after the last. Returns null if a value raises an error.
+   * a first code and the code after the last. Returns null if they cannot be listed at low cost.
    */
   public int @Nullable [] findCodeRanges() {
-    if (predicate instanceof Call call
-        && call.function().equals("not")
-        && call.arguments().getFirst() instanceof Call negated
-        && negated.function().equals("is_null")
-        && isColumn(negated.arguments().getFirst(), 0)) {
-      return new int[] {ValueDictionary.NULL_CODE + 1, getDictionary().getCodeLimit()};
+    IntegerSet codes = findCodes(getDictionary(), 0);
+    if (codes == null) {
+      return null;
     }
-    CodeFilters.CodeSet codeSet = findCodes();
-    return codeSet == null ? null : codeSet.getRanges();
+    int[] bounds = new int[2 * codes.getRangeCount()];
+    for (int range = 0; range < codes.getRangeCount(); range++) {
+      bounds[2 * range] = (int) codes.getLow(range);
+      bounds[2 * range + 1] = (int) codes.getHigh(range) + 1;
+    }
+    return bounds;
   }
 
-  /** Returns a filter on dictionary codes, which never fails, or null if there is none. */
-  public @Nullable RowFilter tryBindCodes(SegmentReader reader) {
-    Block bitmap = isFrequent ? reader.findBlock(name) : null;
+  /** Returns what applies this condition where {@link #tryBindIndex} does not. */
+  RowScan getRowScan() {
+    if (rowScan == null) {
+      rowScan = new RowScan(this);
+    }
+    return rowScan;
+  }
+
+  /**
+   * Returns a filter from the key order, a run index or a cached bitmap, or null. It never fails.
+   */
+  @Nullable RowFilter tryBindIndex(SegmentReader reader) {
+    if (columns.size() == 1
+        && Comparisons.isNotNullTest(predicate)
+        && columns.getFirst().fieldId() == context.table().getSchema().bucketFieldId()) {
+      return new NullKeyExclusion(reader, columns.getFirst().type());
+    }
+    if (!hasFewCodes()) {
+      return null;
+    }
+    Runs runs = reader.getRuns();
+    // A cached bitmap is enough, even if the column itself has been evicted.
+    Block bitmap = reader.findBlock(name);
     if (bitmap != null) {
-      return new BitmapFilter(bitmap, reader.getRuns());
+      return new BitmapFilter(bitmap, runs);
     }
-    RowFilter filter =
-        isOnCodes()
-            ? CodeFilters.createFilter(
-                reader,
-                columns.getFirst(),
-                this::findCodes,
-                values == null ? null : findCodes(),
-                maxRowsPerMatch)
-            : null;
-    return filter == null || !isFrequent || !reader.isIndexWorthBuilding(name)
-        ? filter
-        : new BitmapFilter(
-            reader.getDerivedBlock(name, () -> BitmapFilter.buildBlock(reader.getRuns(), filter)),
-            reader.getRuns());
+    if (!(reader.getColumn(columns.getFirst()) instanceof FixedColumn column
+        && column.isCoded()
+        && findCodes(column.getDictionary(), 0) instanceof IntegerSet codes
+        && column.getDictionary().getCodeLimit() <= RunIndex.CODE_LIMIT)) {
+      return null;
+    }
+    boolean needsBitmap = false;
+    if (values != null && values.size() <= MAX_RUN_INDEX_VALUES && hasLongRuns(runs)) {
+      RowFilter filter =
+          RunIndexFilter.tryCreate(
+              reader,
+              columns.getFirst().fieldId(),
+              column,
+              codes,
+              isInWhereClause ? MAX_ROWS_PER_WHERE_MATCH : MAX_ROWS_PER_STEP_MATCH);
+      if (filter != null) {
+        return filter;
+      }
+      needsBitmap = values.size() == 1;
+    }
+    // The values that WHERE clauses list are too many to keep a bitmap for each list.
+    if (!(needsBitmap || (!(isInWhereClause && values != null) && isFrequent()))
+        || !reader.isIndexWorthBuilding(name)) {
+      return null;
+    }
+    return new BitmapFilter(
+        reader.getDerivedBlock(name, () -> BitmapFilter.buildBlock(reader, column, codes)), runs);
   }
 
-  /** Returns a filter. It may raise a data error for a row that another condition rejects. */
-  public RowFilter bind(SegmentReader reader, QueryContext context) {
-    RowFilter filter = tryBindCodes(reader);
-    return filter != null ? filter : new ExpressionFilter(reader, this, context);
+  /** Returns whether the column has few enough values for run indexes and cached bitmaps. */
+  boolean hasFewCodes() {
+    return isOnCodes() && getDictionary().getCodeLimit() <= RunIndex.CODE_LIMIT;
   }
 
-  private ValueDictionary getDictionary() {
-    return table.getCodec(columns.getFirst()).getDictionary();
-  }
-
-  /** Returns the matching codes among those assigned so far, or null if a value raises an error. */
-  private CodeFilters.@Nullable CodeSet findCodes() {
-    ValueDictionary dictionary = getDictionary();
+  /**
+   * Returns the matching codes among those assigned so far; see {@link
+   * DictionaryMatches#findCodes}.
+   */
+  @Nullable IntegerSet findCodes(ValueDictionary dictionary, int rowCount) {
     int codeLimit = dictionary.getCodeLimit();
-    if (codeLimit != evaluatedCodeLimit) {
-      evaluatedCodeLimit = codeLimit;
-      int[] matches =
-          values != null ? dictionary.findCodes(values) : evaluateCodes(dictionary, codeLimit);
-      codes = matches == null ? null : new CodeFilters.CodeSet(matches, codeLimit);
+    if (knownCodes != null
+        && knownCodes.dictionary.equals(dictionary)
+        && knownCodes.codeLimit == codeLimit) {
+      return knownCodes.codes;
     }
+    IntegerSet codes;
+    if (values != null) {
+      codes = DictionaryMatches.findCodesOfValues(dictionary, values);
+    } else if (Comparisons.isNotNullTest(predicate)) {
+      codes = new IntegerSet(codeLimit > 1 ? new long[] {1, codeLimit} : new long[0], false);
+    } else {
+      Set<@Nullable Object> literals = Comparisons.findLiterals(predicate, false);
+      codes =
+          literals != null
+              ? DictionaryMatches.findCodesByEquality(dictionary, literals, getEvaluator())
+              : context
+                  .dictionaryMatches()
+                  .findCodes(dictionary, name, this::getEvaluator, rowCount, context.query());
+    }
+    knownCodes = codes == null ? null : new KnownCodes(dictionary, codeLimit, codes);
     return codes;
   }
 
-  private int @Nullable [] evaluateCodes(ValueDictionary dictionary, int codeLimit) {
-    ColumnVector candidates =
-        dictionary.decodeCodes(IntStream.range(0, codeLimit).toArray(), codeLimit);
-    int[] matches = new int[codeLimit];
-    try {
-      return Arrays.copyOf(
-          matches, getEvaluator().selectRows(new Batch(List.of(candidates), codeLimit), matches));
-    } catch (LogLakeException _) {
-      return null;
-    }
+  /** Returns whether work per run costs less than work per row. */
+  public static boolean hasLongRuns(Runs runs) {
+    return runs.getRowCount() >= (long) MIN_INDEXED_RUN_LENGTH * runs.getRunCount();
   }
 
-  /** Returns whether {@code expression} is the column, possibly widened from INTEGER to BIGINT. */
-  private static boolean isColumn(Expression expression, int columnIndex) {
-    if (expression instanceof Call call
-        && call.function().equals("cast")
-        && call.type().equals(DataType.BIGINT)
-        && call.arguments().getFirst().type().equals(DataType.INTEGER)) {
-      return isColumn(call.arguments().getFirst(), columnIndex);
+  private boolean isFrequent() {
+    if (isFrequent == null) {
+      isFrequent = context.isFrequent().test(name);
     }
-    return expression instanceof ColumnReference column && column.index() == columnIndex;
+    return isFrequent;
+  }
+
+  private ValueDictionary getDictionary() {
+    return context.dictionaries().getDictionary(columns.getFirst());
+  }
+
+  /** Returns the number of rows that a value index leaves to scan, or all without one. */
+  public int countCandidateRows(SegmentReader reader) {
+    return hasFewCodes() ? reader.getRuns().getRowCount() : getRowScan().countCandidateRows(reader);
   }
 }

@@ -17,6 +17,14 @@ public interface RowFilter {
    */
   long matchRows(int run, int offset);
 
+  /** Returns whether {@link #restrictRowWords} clears every row that {@link #matchRows} rejects. */
+  default boolean hasRowWords() {
+    return false;
+  }
+
+  /** Clears some or all rows that do not match in a bitmap of the segment's rows. */
+  default void restrictRowWords(long[] candidates) {}
+
   /** Adds what {@link #matchRows} reads for {@code run}. */
   default void prefetchRows(int run, Prefetcher prefetcher) {}
 }

@@ -2,6 +2,7 @@ package io.loglake.scan.filter;
 
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
+import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
@@ -18,12 +19,15 @@ public final class RunIndex {
   /** A posting is its run's distance from the previous one, or this byte and the run itself. */
   private static final int ESCAPE = 0xff;
 
+  /** The index holds codes below this. */
+  static final int CODE_LIMIT = 1 << Character.SIZE;
+
   private final int codeCount;
   private final long codes;
   private final long listStarts;
   private final long postings;
 
-  private record IndexName(int fieldId) {}
+  private record IndexName(int fieldId) implements BlockKey.Index {}
 
   static boolean isWorthBuilding(SegmentReader reader, int fieldId) {
     return reader.isIndexWorthBuilding(new IndexName(fieldId));
@@ -101,6 +105,7 @@ public final class RunIndex {
           entry++) {
         int code = (int) column.getEntry(entry);
         lists[postingCount] = 2 * code + 1;
+        // Keeps the posting at the first occurrence of code in run.
         postingCount += (lastRunByCode[code] - (run + 1)) >>> 31;
         lastRunByCode[code] = run + 1;
       }
@@ -111,6 +116,7 @@ public final class RunIndex {
     for (int run = 0, posting = 0; run < runEnds.length; run++) {
       for (; posting < runEnds[run]; posting++) {
         int list = lists[posting];
+        // One byte, and four more if the distance from the previous run is at least ESCAPE.
         nextPostings[list] += 1 + ((ESCAPE - 1 - run + lastRuns[list]) >> 31 & Integer.BYTES);
         lastRuns[list] = run;
       }

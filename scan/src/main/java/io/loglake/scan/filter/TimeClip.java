@@ -20,23 +20,12 @@ final class TimeClip {
   /** Clears the runs without a row in {@code range} from {@code anyRuns}. */
   TimeClip(SegmentReader reader, TimeRange range, long[] anyRuns) {
     Runs runs = reader.getRuns();
-    clippedRuns = new long[anyRuns.length];
+    clippedRuns = findClippedRuns(runs, range, anyRuns);
     firstClipByWord = new int[anyRuns.length];
     boolean hasStart = runs.getTimes().minMillis() < range.minMillis();
     hasEnd = runs.getTimes().maxMillis() > range.maxMillis();
-    int startRank = hasStart ? runs.findRank(range.minMillis()) : 0;
-    int endRank = hasEnd ? runs.findRank(range.maxMillis()) : 0;
     int count = 0;
     for (int word = 0; word < anyRuns.length; word++) {
-      if (hasStart && anyRuns[word] != 0) {
-        anyRuns[word] &= startRank == 0 ? -1 : ~runs.matchMaxRanksBelow(word, startRank);
-        clippedRuns[word] = runs.matchMinRanksBelow(word, startRank + 1);
-      }
-      if (hasEnd && anyRuns[word] != 0) {
-        anyRuns[word] &= runs.matchMinRanksBelow(word, endRank + 1);
-        clippedRuns[word] |= ~runs.matchMaxRanksBelow(word, endRank);
-      }
-      clippedRuns[word] &= anyRuns[word];
       firstClipByWord[word] = count;
       count += Long.bitCount(clippedRuns[word]);
     }
@@ -58,10 +47,35 @@ final class TimeClip {
       }
       for (int index = from; index < to; index++) {
         ends[index] = hasEnd ? ends[index] : runs.getLength(clipped[index]);
+        // Clears the run's bit if its end is not after its start.
         anyRuns[clipped[index] >>> 6] &=
             ~((long) ((ends[index] - starts[index] - 1) >>> 31) << clipped[index]);
       }
     }
+  }
+
+  /**
+   * Clears the runs whose time ranks are outside {@code range} from {@code anyRuns}, and returns
+   * the others that may cross a bound.
+   */
+  static long[] findClippedRuns(Runs runs, TimeRange range, long[] anyRuns) {
+    long[] clippedRuns = new long[anyRuns.length];
+    boolean hasStart = runs.getTimes().minMillis() < range.minMillis();
+    boolean hasEnd = runs.getTimes().maxMillis() > range.maxMillis();
+    int startRank = hasStart ? runs.findRank(range.minMillis()) : 0;
+    int endRank = hasEnd ? runs.findRank(range.maxMillis()) : 0;
+    for (int word = 0; word < anyRuns.length; word++) {
+      if (hasStart && anyRuns[word] != 0) {
+        anyRuns[word] &= startRank == 0 ? -1 : ~runs.matchMaxRanksBelow(word, startRank);
+        clippedRuns[word] = runs.matchMinRanksBelow(word, startRank + 1);
+      }
+      if (hasEnd && anyRuns[word] != 0) {
+        anyRuns[word] &= runs.matchMinRanksBelow(word, endRank + 1);
+        clippedRuns[word] |= ~runs.matchMaxRanksBelow(word, endRank);
+      }
+      clippedRuns[word] &= anyRuns[word];
+    }
+    return clippedRuns;
   }
 
   /** Returns the offset of the first row in range of a clipped run. */
@@ -74,6 +88,6 @@ final class TimeClip {
   }
 
   private int findClip(int run) {
-    return firstClipByWord[run >>> 6] + Long.bitCount(clippedRuns[run >>> 6] & ~(-1L << run));
+    return firstClipByWord[run >>> 6] + Bitmaps.countBitsBelow(clippedRuns[run >>> 6], run);
   }
 }

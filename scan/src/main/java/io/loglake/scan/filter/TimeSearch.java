@@ -8,18 +8,18 @@ import io.loglake.cache.column.TimeColumn;
 /** Searches a batch of runs for a time in lockstep, so that their cache misses overlap. */
 public final class TimeSearch {
   private static final int HEAD_ROWS = 4;
-  private static final int ROUNDS_PER_COMPACTION = 2;
 
   private final boolean expectsLateRows;
   private final Prefetcher prefetcher = new Prefetcher();
   private final int[] counts;
 
-  /** Per unfinished search: its index in the batch, its time offset, and the rows that are left. */
+  /** Per search: its index in the batch, its time offset, and the rows that are left. */
   private final int[] items;
 
   private final int[] targets;
   private final int[] firstRows;
   private final int[] lengths;
+  private final int[] longIndexes;
 
   /**
    * Late rows come first in a run. If {@code expectsLateRows}, most times fall among the first few
@@ -32,6 +32,7 @@ public final class TimeSearch {
     targets = new int[capacity];
     firstRows = new int[capacity];
     lengths = new int[capacity];
+    longIndexes = new int[capacity];
   }
 
   /**
@@ -48,24 +49,26 @@ public final class TimeSearch {
       long minTime = runs.getMinTime(run);
       int length = runs.getLength(run);
       boolean isEarlier = minTime + runs.getSpan(run) < timeMillis;
-      counts[item] = isEarlier ? length : 0;
+      int isSearched = minTime < timeMillis & !isEarlier ? 1 : 0;
+      // A search adds the row that it finds.
+      counts[item] = (isEarlier ? length : 0) - (runs.getStart(run) & -isSearched);
       items[count] = item;
       targets[count] = (int) (timeMillis - minTime);
       firstRows[count] = runs.getStart(run);
       lengths[count] = length;
-      count += minTime < timeMillis & !isEarlier ? 1 : 0;
+      count += isSearched;
     }
     if (count > 0) {
       TimeColumn times = reader.getTimes();
       if (expectsLateRows) {
         narrowToHeads(times, count);
       }
-      while (count > 0) {
-        for (int round = 0; round < ROUNDS_PER_COMPACTION; round++) {
-          halveRanges(times, count);
-        }
-        count = removeFinished(runs, someRuns, count);
+      narrowLongRanges(times, count);
+      for (int index = 0; index < count; index++) {
+        times.prefetchRows(firstRows[index], lengths[index], prefetcher);
       }
+      prefetcher.loadLines();
+      finishSearches(times, count);
     }
     return counts;
   }
@@ -73,35 +76,50 @@ public final class TimeSearch {
   private void narrowToHeads(TimeColumn times, int count) {
     for (int index = 0; index < count; index++) {
       int headRows = Math.min(HEAD_ROWS, lengths[index]);
+      // -1 if the last row of the head is before the target; otherwise 0.
       int isLater = (times.getOffset(firstRows[index] + headRows - 1) - targets[index]) >> 31;
       lengths[index] = headRows + ((lengths[index] - headRows) & isLater);
     }
   }
 
-  private int removeFinished(Runs runs, int[] someRuns, int count) {
-    int remainingCount = 0;
+  /**
+   * Halves the ranges of over 64 rows in lockstep. Each keeps the first row at or after its target.
+   */
+  private void narrowLongRanges(TimeColumn times, int count) {
     for (int index = 0; index < count; index++) {
-      int length = lengths[index];
-      counts[items[index]] = firstRows[index] - runs.getStart(someRuns[items[index]]);
-      items[remainingCount] = items[index];
-      targets[remainingCount] = targets[index];
-      firstRows[remainingCount] = firstRows[index];
-      lengths[remainingCount] = length;
-      remainingCount += (1 - length) >>> 31;
+      longIndexes[index] = index;
     }
-    return remainingCount;
+    for (int longCount = keepLongRanges(count);
+        longCount > 0;
+        longCount = keepLongRanges(longCount)) {
+      for (int position = 0; position < longCount; position++) {
+        int index = longIndexes[position];
+        int length = lengths[index];
+        int row = firstRows[index];
+        firstRows[index] =
+            row
+                + ((times.getOffset(row + (length >>> 1) - 1) - targets[index]) >> 31
+                    & length >>> 1);
+        lengths[index] = length - (length >>> 1);
+      }
+    }
   }
 
-  /** Each range has the first row at or after its target. A range of one row stays as it is. */
-  private void halveRanges(TimeColumn times, int count) {
+  private int keepLongRanges(int count) {
+    int keptCount = 0;
+    for (int position = 0; position < count; position++) {
+      int index = longIndexes[position];
+      longIndexes[keptCount] = index;
+      keptCount += (Long.SIZE - lengths[index]) >>> 31;
+    }
+    return keptCount;
+  }
+
+  private void finishSearches(TimeColumn times, int count) {
     for (int index = 0; index < count; index++) {
-      int length = lengths[index];
-      int row = firstRows[index];
-      firstRows[index] =
-          row
-              + ((times.getOffset(row + ((length - 1) >>> 1)) - targets[index]) >> 31
-                  & length >>> 1);
-      lengths[index] = length - (length >>> 1);
+      counts[items[index]] +=
+          firstRows[index]
+              + times.countRowsUpTo(firstRows[index], lengths[index], targets[index] - 1);
     }
   }
 }

@@ -2,8 +2,10 @@ package io.loglake.scan.filter;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.loglake.cache.TableCache;
 import io.loglake.engine.QueryContext;
 import java.time.Duration;
+import java.util.Objects;
 
 /** Tells which predicates and funnels recur often enough to be worth an index. Thread-safe. */
 public final class UsageTracker {
@@ -26,19 +28,20 @@ public final class UsageTracker {
   }
 
   /** Makes {@code item} infrequent for its next uses, because its index did not serve a query. */
-  public void suspendIndexing(Object item) {
-    usageByHash.put(item.hashCode(), new Usage(-SUSPENDED_QUERY_COUNT, 0));
+  public void suspendIndexing(TableCache table, Object item) {
+    usageByHash.put(Objects.hash(table, item), new Usage(-SUSPENDED_QUERY_COUNT, 0));
   }
 
   /**
-   * Records that {@code query} uses {@code item}, and returns whether several recent queries have.
+   * Records that {@code query} uses {@code item} of {@code table}, and returns whether several
+   * recent queries have.
    */
-  public boolean recordUse(Object item, QueryContext query) {
+  public boolean recordUse(TableCache table, Object item, QueryContext query) {
     if (!isEnabled) {
       return false;
     }
-    int itemHash = item.hashCode();
-    int queryHash = System.identityHashCode(query);
+    int itemHash = Objects.hash(table, item);
+    int queryHash = System.identityHashCode(query.getTaskIdentity());
     Usage usage = usageByHash.getIfPresent(itemHash);
     if (usage == null || (usage.queryCount < MIN_QUERY_COUNT && usage.lastQueryHash != queryHash)) {
       usage = new Usage(usage == null ? 1 : usage.queryCount + 1, queryHash);

@@ -1,0 +1,207 @@
+package io.loglake.scan;
+
+import io.loglake.cache.KeyOrder;
+import io.loglake.cache.KeyOrdinals;
+import io.loglake.cache.SegmentReader;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.Shard;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.Engine;
+import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.memory.RowBuffer;
+import io.loglake.engine.plan.JoinInliner;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.plan.SemiJoins;
+import io.loglake.scan.filter.Cohort;
+import io.loglake.scan.filter.CohortFilter;
+import io.loglake.scan.filter.ScanFilter;
+import io.loglake.scan.filter.Selection;
+import io.loglake.scan.task.ScanPipeline;
+import io.loglake.scan.task.ScanScope;
+import io.loglake.scan.task.ScanTask;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs {@code key IN (subquery)} and its variants as a filter of the scan, and a join to one row
+ * per key as an expression, so that the operators above the join can use their kernels.
+ */
+final class CohortPath {
+  /** A boxed value of an inlined join, and its share of a hash table. */
+  private static final long INLINED_VALUE_BYTES = 96;
+
+  private CohortPath() {}
+
+  /** Returns null unless {@code node} is a chain of single-input operators over such a join. */
+  static @Nullable BatchStream tryOpen(ScanScope scope, PlanNode node) {
+    PlanNode bottom = node;
+    while (isPartOfChain(bottom)) {
+      bottom = bottom.getChildren().getFirst();
+    }
+    if (!(bottom instanceof PlanNode.Join join) || tryRemoveCohorts(scope, join) == null) {
+      return null;
+    }
+    MemoryAccount memory = MemoryAccount.createForKernel(scope.context());
+    try {
+      ScanScope leftScope = scope;
+      PlanNode replacement;
+      if (SemiJoins.isMembershipTest(join)) {
+        leftScope = scope.addCohort(computeCohort(scope, join, memory));
+        replacement = SemiJoins.createOutput(join, join.left());
+      } else {
+        Batch rows = materializeRows(scope, join.right(), memory);
+        memory.reserve(
+            rows.getSizeBytes() + INLINED_VALUE_BYTES * rows.rowCount() * rows.columns().size());
+        replacement =
+            Objects.requireNonNull(JoinInliner.tryInline(join, join.left(), List.of(rows)));
+      }
+      scope.context().addCount(Counter.PATH_COHORT, 1);
+      return new AccountedStream(execute(leftScope, replaceJoin(node, replacement)), memory);
+    } catch (LogLakeException failure) {
+      memory.close();
+      if (failure.getErrorCode() != ErrorCode.OUT_OF_MEMORY) {
+        throw failure;
+      }
+      scope.context().addCount(Counter.DECLINED_MEMORY, 1);
+      return null;
+    }
+  }
+
+  private static Cohort computeCohort(ScanScope scope, PlanNode.Join join, MemoryAccount memory) {
+    boolean isExcluded = join.type() == PlanNode.JoinType.ANTI;
+    PlanNode right = SemiJoins.selectRightKeys(join);
+    if (right instanceof PlanNode.Aggregate distinct
+        && scope.tryMatchPipeline(distinct.input()) instanceof ScanPipeline pipeline
+        && pipeline.isColumn(
+            pipeline.outputs().get(distinct.groupColumns().getFirst()),
+            scope.getSchema().bucketFieldId())) {
+      ScanTask task = scope.createTask(pipeline);
+      Map<Shard, CohortFilter> filters =
+          task.isLookup()
+              ? null
+              : task.tryRunKernel(
+                  Counter.PATH_AGGREGATE, () -> scanMembers(task, isExcluded, memory));
+      if (filters != null) {
+        return (shard, ordinals) ->
+            filters.getOrDefault(shard, new CohortFilter(ordinals, isExcluded));
+      }
+    }
+    ColumnVector keys = KeyOrder.flattenKeys(materializeRows(scope, right, memory).getColumn(0));
+    return (shard, ordinals) -> {
+      CohortFilter filter = new CohortFilter(ordinals, isExcluded);
+      filter.addKeys(keys, shard.buckets());
+      return filter;
+    };
+  }
+
+  /** Marks the ordinals of the keys of {@code task}, without decoding a key. */
+  private static Map<Shard, CohortFilter> scanMembers(
+      ScanTask task, boolean isExcluded, MemoryAccount memory) {
+    List<Column> columns =
+        task.getConditions().stream()
+            .flatMap(condition -> condition.getColumns().stream())
+            .distinct()
+            .toList();
+    task.recordColumnUse(columns);
+    Map<Shard, CohortFilter> filters = new HashMap<>();
+    for (Shard shard : task.shards) {
+      ScanFilter rows = task.createFilter(shard);
+      try (ScanTask.ShardReader reader = task.openShard(shard, columns)) {
+        KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view());
+        memory.reserve(ordinals.getLimit() / Byte.SIZE);
+        CohortFilter filter = new CohortFilter(ordinals, isExcluded);
+        for (SegmentReader segment : reader.segments()) {
+          Selection selection = rows.selectForRowBitmap(segment);
+          task.recordRows(segment, selection);
+          if (!selection.isEmpty()) {
+            filter.addRows(segment, selection);
+          }
+          segment.close();
+        }
+        task.recordFiles(reader);
+        filters.put(shard, filter);
+      }
+    }
+    return filters;
+  }
+
+  private static Batch materializeRows(ScanScope scope, PlanNode plan, MemoryAccount memory) {
+    return RowBuffer.materialize(execute(scope, plan), plan.getOutputTypes(), memory);
+  }
+
+  private static boolean isPartOfChain(PlanNode node) {
+    return node instanceof PlanNode.Filter
+        || node instanceof PlanNode.Project
+        || node instanceof PlanNode.Aggregate
+        || node instanceof PlanNode.Sort;
+  }
+
+  private static BatchStream execute(ScanScope scope, PlanNode plan) {
+    return Engine.execute(plan, new ShardSource(scope), scope.context());
+  }
+
+  private static PlanNode replaceJoin(PlanNode node, PlanNode replacement) {
+    return node instanceof PlanNode.Join
+        ? replacement
+        : node.withChildren(List.of(replaceJoin(node.getChildren().getFirst(), replacement)));
+  }
+
+  /** Returns a pipeline without its joins, or null if one of them is no cohort. */
+  private static @Nullable PlanNode tryRemoveCohorts(ScanScope scope, PlanNode node) {
+    if (!(node instanceof PlanNode.Join || isPartOfChain(node))) {
+      return node;
+    }
+    PlanNode input = tryRemoveCohorts(scope, node.getChildren().getFirst());
+    if (input == null) {
+      return null;
+    }
+    if (!(node instanceof PlanNode.Join join)) {
+      return node.withChildren(List.of(input));
+    }
+    ScanPipeline pipeline = scope.tryMatchPipeline(input);
+    if (pipeline == null
+        || join.leftKeys().size() != 1
+        || !pipeline.isColumn(
+            pipeline.outputs().get(join.leftKeys().getFirst()), scope.getSchema().bucketFieldId())
+        || !readsOnlyThisTable(scope, join.right())) {
+      return null;
+    }
+    if (SemiJoins.isMembershipTest(join)) {
+      return SemiJoins.createOutput(join, input);
+    }
+    return JoinInliner.isCandidate(join)
+            && SemiJoins.isUnique(join.right(), join.rightKeys().getFirst())
+        ? JoinInliner.tryInline(join, input, List.of())
+        : null;
+  }
+
+  private static boolean readsOnlyThisTable(ScanScope scope, PlanNode node) {
+    return scope.tryMatchPipeline(node) != null
+        || ((isPartOfChain(node)
+                || node instanceof PlanNode.Join
+                || node instanceof PlanNode.UnionAll)
+            && node.getChildren().stream().allMatch(child -> readsOnlyThisTable(scope, child)));
+  }
+
+  private record AccountedStream(BatchStream rows, MemoryAccount memory) implements BatchStream {
+    @Override
+    public @Nullable Batch readBatch() {
+      return rows.readBatch();
+    }
+
+    @Override
+    public void close() {
+      try (memory) {
+        rows.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.loglake.scan;
+
+import io.loglake.cache.DictionaryLease;
+import io.loglake.cache.TableCache;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.PlanSource;
+import io.loglake.engine.plan.PlanNode;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Holds a {@link DictionaryLease} for each stream of a source, until that stream is closed. */
+record LeasingSource(TableCache table, Function<DictionaryLease, PlanSource> sourceFactory)
+    implements PlanSource {
+  @Override
+  public @Nullable BatchStream tryOpen(PlanNode node) {
+    DictionaryLease dictionaries = table.leaseDictionaries();
+    BatchStream rows = null;
+    try {
+      rows = sourceFactory.apply(dictionaries).tryOpen(node);
+      return rows == null ? null : new LeasedStream(rows, dictionaries);
+    } finally {
+      if (rows == null) {
+        dictionaries.close();
+      }
+    }
+  }
+
+  private record LeasedStream(BatchStream rows, DictionaryLease dictionaries)
+      implements BatchStream {
+    @Override
+    public @Nullable Batch readBatch() {
+      return rows.readBatch();
+    }
+
+    @Override
+    public void close() {
+      try (dictionaries) {
+        rows.close();
+      }
+    }
+  }
+}

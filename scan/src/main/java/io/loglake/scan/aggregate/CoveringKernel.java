@@ -1,0 +1,345 @@
+package io.loglake.scan.aggregate;
+
+import io.loglake.cache.KeyOrdinals;
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.column.VectorParts;
+import io.loglake.cache.dictionary.ValueDictionary;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.plan.AggregateCall;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.covering.ColumnGroups;
+import io.loglake.scan.covering.CoveringIndex;
+import io.loglake.scan.covering.CoveringScan;
+import io.loglake.scan.covering.EntryGroups;
+import io.loglake.scan.covering.GroupCounts;
+import io.loglake.scan.covering.TimeGroups;
+import io.loglake.scan.filter.BlockName;
+import io.loglake.scan.filter.Condition;
+import io.loglake.scan.task.KernelDeclinedException;
+import io.loglake.scan.task.ResultMemory;
+import io.loglake.scan.task.ScanTask;
+import io.loglake.scan.task.ScanTask.ShardReader;
+import io.loglake.scan.task.TimeBinning;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes an aggregate from {@link CoveringIndex covering indexes}. It takes a time range and at
+ * most one condition, on a coded column, and groups by a coded column or time bins, by the key, or
+ * by both.
+ */
+public final class CoveringKernel {
+  private static final int BYTES_PER_GROUP = 48;
+  private static final int[] NULL_RANGE = {
+    ValueDictionary.NULL_CODE, ValueDictionary.NULL_CODE + 1
+  };
+
+  private static final int[] ALL_CODES = {0, CoveringIndex.CODE_LIMIT};
+
+  private final ScanTask task;
+  private final MemoryAccount memory;
+  private final PlanNode.Aggregate aggregate;
+  private final @Nullable Condition condition;
+  private final Column indexedColumn;
+  private final List<Dimension> dimensions;
+  private final List<KernelCall> calls;
+  private final List<Column> valueColumns;
+  private final ColumnStatistics[] statistics;
+  private final boolean isByKey;
+  private final boolean countsKeys;
+  private final GroupCounts result = new GroupCounts();
+  private final List<ColumnVector> keyParts = new ArrayList<>();
+  private long rowCount;
+
+  /** A GROUP BY expression: a coded column, time bins or, with neither, the bucket key. */
+  private record Dimension(@Nullable Column column, @Nullable TimeBinning binning) {
+    boolean isKey() {
+      return column == null && binning == null;
+    }
+
+    Stream<Column> getColumns() {
+      return Stream.ofNullable(column);
+    }
+  }
+
+  private CoveringKernel(
+      ScanTask task,
+      PlanNode.Aggregate aggregate,
+      List<Dimension> dimensions,
+      Column indexedColumn) {
+    this.task = task;
+    memory = MemoryAccount.createForKernel(task.context);
+    this.aggregate = aggregate;
+    this.dimensions = dimensions;
+    this.indexedColumn = indexedColumn;
+    condition = task.getConditions().isEmpty() ? null : task.getConditions().getFirst();
+    calls = aggregate.calls().stream().map(call -> KernelCall.match(task, call)).toList();
+    valueColumns =
+        calls.stream().flatMap(call -> Stream.ofNullable(call.column())).distinct().toList();
+    statistics =
+        valueColumns.stream()
+            .map(column -> new ColumnStatistics(column, memory))
+            .toArray(ColumnStatistics[]::new);
+    for (int index = 0; index < calls.size(); index++) {
+      if (calls.get(index).column() != null) {
+        getStatistics(calls.get(index)).addFunction(aggregate.calls().get(index).function());
+      }
+    }
+    isByKey = dimensions.stream().anyMatch(Dimension::isKey);
+    countsKeys = calls.stream().anyMatch(call -> call.kind() == KernelCall.Kind.KEY_COUNT);
+  }
+
+  /** Returns null if {@code aggregate} has another shape, or one that is not worth an index. */
+  public static @Nullable Batch tryComputeRows(
+      ScanTask task, PlanNode.Aggregate aggregate, ResultMemory resultMemory) {
+    if (task.restrictsKeys()
+        || task.getConditions().size() > 1
+        || !task.getConditions().stream().allMatch(Condition::isOnCodes)
+        || aggregate.calls().stream()
+            .anyMatch(
+                call ->
+                    call.filterColumn() >= 0
+                        || KernelCall.match(task, call).kind() == KernelCall.Kind.OTHER)) {
+      return null;
+    }
+    List<Dimension> dimensions = new ArrayList<>();
+    for (int column : aggregate.groupColumns()) {
+      Dimension dimension = tryMatchDimension(task, task.pipeline.outputs().get(column));
+      if (dimension == null) {
+        return null;
+      }
+      dimensions.add(dimension);
+    }
+    // Without a condition, the index of the group column serves.
+    Optional<Column> indexedColumn =
+        Stream.concat(
+                task.getConditions().stream().flatMap(condition -> condition.getColumns().stream()),
+                dimensions.stream().flatMap(Dimension::getColumns))
+            .findFirst();
+    if (indexedColumn.isEmpty()
+        || !hasCodesBelow(task, indexedColumn.get(), CoveringIndex.INDEXED_CODE_LIMIT)) {
+      return null;
+    }
+    CoveringKernel kernel = new CoveringKernel(task, aggregate, dimensions, indexedColumn.get());
+    BlockName shape = kernel.describeShape();
+    if (kernel.dimensions.size() > (kernel.isByKey ? 2 : 1)
+        || (kernel.isByKey && kernel.countsKeys)
+        || !task.recordUse(shape)) {
+      return null;
+    }
+    try (kernel.memory) {
+      return kernel.computeRows(resultMemory);
+    } catch (KernelDeclinedException | ArithmeticException _) {
+      task.resources.usage.suspendIndexing(task.table, shape);
+      return null;
+    }
+  }
+
+  private static @Nullable Dimension tryMatchDimension(ScanTask task, Expression expression) {
+    Column column = task.pipeline.findColumn(expression);
+    if (column == null) {
+      TimeBinning binning =
+          TimeBinning.tryMatch(task.snapshot, task.shards, task.pipeline, expression);
+      return binning == null ? null : new Dimension(null, binning);
+    }
+    if (column.fieldId() == task.schema.bucketFieldId()) {
+      return new Dimension(null, null);
+    }
+    return hasCodesBelow(task, column, CoveringIndex.CODE_LIMIT)
+        ? new Dimension(column, null)
+        : null;
+  }
+
+  private static boolean hasCodesBelow(ScanTask task, Column column, int codeLimit) {
+    ValueDictionary dictionary = task.getDictionaries().getDictionary(column);
+    return column.type().kind() != TypeKind.MAP
+        && !dictionary.isFull()
+        && dictionary.getCodeLimit() <= codeLimit;
+  }
+
+  private BlockName describeShape() {
+    return BlockName.of(
+        task.pipeline.scan().tableId(),
+        indexedColumn.fieldId(),
+        dimensions,
+        valueColumns.stream().map(Column::fieldId).toList());
+  }
+
+  private @Nullable Batch computeRows(ResultMemory resultMemory) {
+    List<Column> columns =
+        Stream.of(
+                Stream.of(indexedColumn),
+                dimensions.stream().flatMap(Dimension::getColumns),
+                valueColumns.stream())
+            .flatMap(Function.identity())
+            .distinct()
+            .toList();
+    task.recordColumnUse(columns);
+    // A reader holds no block before its first use, and the loop below closes it after that.
+    List<ShardReader> shards =
+        task.shards.stream().map(shard -> task.openShard(shard, columns)).toList();
+    EntryGroups groups = createGroups(shards);
+    if (groups == null) {
+      return null;
+    }
+    CoveringScan.Query query = new CoveringScan.Query(task.getTimes(), groups, valueColumns);
+    CoveringScan scan = task.resources.takeBuffers(CoveringScan.class, CoveringScan::new);
+    for (ShardReader shard : shards) {
+      try (shard) {
+        addShard(scan, query, shard);
+      }
+    }
+    if (!isByKey) {
+      scan.drainGroups(query, result);
+    }
+    task.resources.returnBuffers(scan, scan.getSizeBytes());
+    shards.forEach(task::recordFiles);
+    task.context.addCount(QueryContext.Counter.ROWS_SCANNED, rowCount);
+    return buildBatch(groups, resultMemory);
+  }
+
+  private @Nullable EntryGroups createGroups(List<ShardReader> shards) {
+    for (Dimension dimension : dimensions) {
+      if (dimension.column instanceof Column column) {
+        ValueDictionary dictionary = task.getDictionaries().getDictionary(column);
+        return column.equals(indexedColumn)
+            ? new EntryGroups.OwnCodes(dictionary)
+            : new ColumnGroups(column, dictionary);
+      }
+      if (dimension.binning instanceof TimeBinning bin) {
+        long minMillis = Long.MAX_VALUE;
+        long maxMillis = Long.MIN_VALUE;
+        for (ShardReader shard : shards) {
+          for (SegmentReader segment : shard.segments()) {
+            minMillis = Math.min(minMillis, segment.getTimeBounds().minMillis());
+            maxMillis = Math.max(maxMillis, segment.getTimeBounds().maxMillis());
+          }
+        }
+        return TimeGroups.tryCreate(
+            bin.widthMillis(),
+            bin.originMillis(),
+            new TimeRange(
+                Math.max(minMillis, task.getTimes().minMillis()),
+                Math.min(maxMillis, task.getTimes().maxMillis())));
+      }
+    }
+    return new EntryGroups.OwnCodes(null);
+  }
+
+  private void addShard(CoveringScan scan, CoveringScan.Query query, ShardReader shard) {
+    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(shard.view());
+    for (SegmentReader segment : shard.segments()) {
+      task.context.checkCanceled();
+      CoveringIndex index = CoveringIndex.open(segment, ordinals, indexedColumn, false);
+      if (index.hasManySeries() && (condition == null || condition.getValues() == null)) {
+        throw new KernelDeclinedException(
+            Counter.DECLINED_GROUPS, "the column varies within the runs of many keys");
+      }
+      // Opening the index has given each value of the segment its code.
+      int[] codeRanges = condition == null ? ALL_CODES : condition.findCodeRanges();
+      if (codeRanges == null) {
+        throw new KernelDeclinedException(
+            Counter.DECLINED_DATA_ERROR, "the condition raises an error");
+      }
+      scan.addSegment(query, index, codeRanges);
+      if (codeRanges.length > 0 && codeRanges[0] == ValueDictionary.NULL_CODE) {
+        scan.addSegment(
+            query, CoveringIndex.open(segment, ordinals, indexedColumn, true), NULL_RANGE);
+      }
+      rowCount += index.getSegmentRowCount();
+      segment.close();
+      if (rowCount > Integer.MAX_VALUE) {
+        throw new KernelDeclinedException(
+            Counter.DECLINED_OVERFLOW, "too many rows for 32-bit counts");
+      }
+      if (!isByKey) {
+        addValues(scan, query.groups().getGroupLimit());
+        if (!countsKeys) {
+          scan.countRows(query, ordinals, false);
+        }
+      }
+      updateMemoryUsage(scan);
+    }
+    if (isByKey) {
+      int[] rowOrdinals = scan.drainKeyGroups(query, ordinals, result);
+      updateMemoryUsage(scan);
+      keyParts.add(ordinals.decodeKeys(rowOrdinals));
+      addValues(scan, result.getCount());
+    } else if (countsKeys) {
+      scan.countRows(query, ordinals, true);
+    }
+  }
+
+  private void updateMemoryUsage(CoveringScan scan) {
+    memory.updateUsage(
+        scan.getSizeBytes()
+            + BYTES_PER_GROUP * (long) result.getCount()
+            + Arrays.stream(statistics).mapToLong(ColumnStatistics::getSizeBytes).sum());
+  }
+
+  private void addValues(CoveringScan scan, int groupLimit) {
+    for (int column = 0; column < statistics.length; column++) {
+      statistics[column].reserveGroups(groupLimit);
+      scan.drainValues(column, statistics[column]::addValues);
+    }
+  }
+
+  private Batch buildBatch(EntryGroups groups, ResultMemory resultMemory) {
+    if (dimensions.isEmpty() && result.getCount() == 0) {
+      result.addEmptyGroup();
+    }
+    long groupRowBytes =
+        ResultMemory.estimateValueBytes(keyParts)
+            + dimensions.size() * ResultMemory.BYTES_PER_VALUE;
+    resultMemory.reserveBytes(result.getCount() * groupRowBytes);
+    int[] valueGroups =
+        isByKey ? IntStream.range(0, result.getCount()).toArray() : result.copyGroups();
+    List<ColumnVector> columns = new ArrayList<>();
+    for (Dimension dimension : dimensions) {
+      columns.add(
+          dimension.isKey()
+              ? keyParts.size() == 1
+                  ? keyParts.getFirst()
+                  : VectorParts.gather(getKeyType(), keyParts, valueGroups.clone())
+              : groups.decodeGroups(result.copyGroups()).getFirst());
+    }
+    for (int index = 0; index < calls.size(); index++) {
+      KernelCall call = calls.get(index);
+      AggregateCall aggregateCall = aggregate.calls().get(index);
+      columns.add(
+          resultMemory.buildColumn(
+              aggregateCall,
+              result.getCount(),
+              () ->
+                  switch (call.kind()) {
+                    case ROW_COUNT -> result.buildRowCounts();
+                    case KEY_COUNT -> result.buildKeyCounts();
+                    default -> getStatistics(call).buildResult(aggregateCall, valueGroups);
+                  }));
+    }
+    return new Batch(columns, result.getCount());
+  }
+
+  private ColumnStatistics getStatistics(KernelCall call) {
+    return statistics[valueColumns.indexOf(call.column())];
+  }
+
+  private DataType getKeyType() {
+    return task.schema.getColumn(task.schema.bucketFieldId()).type();
+  }
+}

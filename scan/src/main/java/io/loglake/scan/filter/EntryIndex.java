@@ -1,0 +1,120 @@
+package io.loglake.scan.filter;
+
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.block.Block;
+import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.block.PackedArray;
+import io.loglake.cache.column.FixedColumn;
+import io.loglake.cache.column.Runs;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * Finds the entries of a {@link FixedColumn} that is not flat by row, without reading anything per
+ * run. It caches a bit for each row that has an entry, and the number of entries before each word.
+ * For a sparse column it has entries of its own, one for every row that is not NULL.
+ */
+public final class EntryIndex {
+  private final long entryRows;
+  private final long firstEntries;
+  private final PackedArray entries;
+  private final int entryCount;
+
+  /** A column that is loaded again may gain or lose its codes, and change its layout with them. */
+  private record IndexName(int fieldId, boolean isSparse, int entryCount)
+      implements BlockKey.Index {}
+
+  public EntryIndex(SegmentReader reader, int fieldId, FixedColumn column) {
+    this(
+        reader.getDerivedBlock(
+            new IndexName(fieldId, column.isSparse(), column.getEntryCount()),
+            () -> buildBlock(reader.getRuns(), column)),
+        column);
+  }
+
+  /** Reads a result of {@link #buildBlock}. */
+  EntryIndex(Block block, FixedColumn column) {
+    entryRows = block.getSection(0);
+    firstEntries = block.getSection(1);
+    entryCount = (int) block.getHeader(0);
+    entries =
+        column.isSparse()
+            ? new PackedArray(block.getSection(2), column.getEntries().bits())
+            : column.getEntries();
+  }
+
+  public PackedArray getEntries() {
+    return entries;
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  /** Returns a bit for each row of {@code word} that has an entry. */
+  public long getEntryRows(int word) {
+    return NativeMemory.getLong(entryRows, word);
+  }
+
+  /** Returns the number of entries before {@code word}. */
+  public int getFirstEntry(int word) {
+    return NativeMemory.getInt(firstEntries, word);
+  }
+
+  /** Returns the number of entries before {@code row}. */
+  public int findEntry(int row) {
+    return getFirstEntry(row >>> 6) + Bitmaps.countBitsBelow(getEntryRows(row >>> 6), row);
+  }
+
+  static Block buildBlock(Runs runs, FixedColumn column) {
+    return column.isSparse() ? buildSparseBlock(runs, column) : buildDenseBlock(runs, column);
+  }
+
+  private static Block buildDenseBlock(Runs runs, FixedColumn column) {
+    long[] rows = Bitmaps.createRows(runs);
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      int count = column.getFirstEntry(run + 1) - column.getFirstEntry(run);
+      for (int offset = 0; offset < count; offset += Long.SIZE) {
+        Bitmaps.writeBits(rows, runs.getStart(run) + offset, Bitmaps.getLowBits(count - offset));
+      }
+    }
+    return createBlock(rows, MemorySegment.ofArray(new long[0]));
+  }
+
+  private static Block buildSparseBlock(Runs runs, FixedColumn column) {
+    long[] rows = Bitmaps.createRows(runs);
+    LongArrayList values = new LongArrayList(column.getEntryCount());
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      int firstEntry = column.getFirstEntry(run);
+      long constant = column.isConstant(run) ? column.getRunValue(run) : 0;
+      int count = constant != 0 ? runs.getLength(run) : column.getFirstEntry(run + 1) - firstEntry;
+      for (int index = 0; index < count; index++) {
+        Bitmaps.setBit(
+            rows,
+            runs.getStart(run)
+                + (constant != 0 ? index : column.getEntryOffset(firstEntry + index)));
+        values.add(constant != 0 ? constant : column.getEntry(firstEntry + index));
+      }
+    }
+    int bits = column.getEntries().bits();
+    return createBlock(
+        rows,
+        bits == Long.SIZE
+            ? MemorySegment.ofArray(values.toLongArray())
+            : PackedArray.packValues(
+                values.longStream().mapToInt(value -> (int) value).toArray(), bits));
+  }
+
+  private static Block createBlock(long[] rows, MemorySegment entries) {
+    int[] firstEntries = new int[rows.length];
+    for (int word = 1; word < rows.length; word++) {
+      firstEntries[word] = firstEntries[word - 1] + Long.bitCount(rows[word - 1]);
+    }
+    return Block.create(
+        new long[] {firstEntries[rows.length - 1]},
+        MemorySegment.ofArray(rows),
+        MemorySegment.ofArray(firstEntries),
+        entries);
+  }
+}

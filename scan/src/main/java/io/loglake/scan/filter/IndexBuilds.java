@@ -1,0 +1,51 @@
+package io.loglake.scan.filter;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.FluentIterable;
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.column.RowRanges;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.MemoryAccount;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the builders of optional indexes share. */
+final class IndexBuilds {
+  private IndexBuilds() {}
+
+  /** Runs {@code build} in the query's memory, and abandons it if that runs out. */
+  static void tryRun(QueryContext context, Consumer<MemoryAccount> build) {
+    try (MemoryAccount memory = MemoryAccount.createForKernel(context)) {
+      build.accept(memory);
+    } catch (LogLakeException failure) {
+      if (failure.getErrorCode() != ErrorCode.OUT_OF_MEMORY) {
+        throw failure;
+      }
+    }
+  }
+
+  /** Returns all rows of a segment in order, in parts whose {@code column} fits one batch. */
+  static Iterable<RowRanges> splitRows(SegmentReader reader, Column column, QueryContext context) {
+    return FluentIterable.from(splitAtRuns(reader, context))
+        .transformAndConcat(ranges -> reader.splitByTextBytes(ranges, List.of(column)));
+  }
+
+  private static Iterable<RowRanges> splitAtRuns(SegmentReader reader, QueryContext context) {
+    Selection allRows = Selection.selectAll(reader.getRuns());
+    int batchRowCount = ExpressionScan.computeBatchRows(reader);
+    return () ->
+        new AbstractIterator<>() {
+          private int nextRun;
+
+          @Override
+          protected @Nullable RowRanges computeNext() {
+            context.checkCanceled();
+            RowRanges ranges = new RowRanges();
+            nextRun = allRows.collectRanges(nextRun, batchRowCount, ranges);
+            return ranges.getCount() == 0 ? endOfData() : ranges;
+          }
+        };
+  }
+}

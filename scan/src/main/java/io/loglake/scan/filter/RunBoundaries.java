@@ -1,0 +1,92 @@
+package io.loglake.scan.filter;
+
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.block.Block;
+import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.column.Runs;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * Converts between bitmaps of runs and bitmaps of rows, in constant time for each word of 64 rows
+ * however short the runs are. It caches a bit for the last row of each run, and the run of each
+ * word's first row.
+ */
+public final class RunBoundaries {
+  private static final BlockName NAME = BlockName.of(RunBoundaries.class);
+
+  private final long lastRows;
+  private final long firstRuns;
+
+  public RunBoundaries(SegmentReader reader) {
+    Block block = reader.getDerivedBlock(NAME, () -> buildBlock(reader.getRuns()));
+    lastRows = block.getSection(0);
+    firstRuns = block.getSection(1);
+  }
+
+  /** Returns the run of the row {@code 64 * word}. */
+  public int getFirstRun(int word) {
+    return NativeMemory.getInt(firstRuns, word);
+  }
+
+  /** Returns a bit for each row of {@code word} that ends a run. */
+  public long getLastRows(int word) {
+    return NativeMemory.getLong(lastRows, word);
+  }
+
+  int findRun(int row) {
+    return getFirstRun(row >>> 6) + Bitmaps.countBitsBelow(getLastRows(row >>> 6), row);
+  }
+
+  /** Returns a bit for each row of {@code word} whose run is in the bitmap {@code runs}. */
+  public long expandRuns(long[] runs, int word) {
+    int firstRun = getFirstRun(word);
+    long next = runs[Math.min((firstRun >>> 6) + 1, runs.length - 1)];
+    long bits = runs[firstRun >>> 6] >>> firstRun | next << 1 << ~firstRun;
+    long ends = getLastRows(word) | Long.MIN_VALUE;
+    // The bit after a run minus the bit of its first row is a mask of its rows.
+    return (Long.expand(bits, ends) << 1) - Long.expand(bits, ends << 1 | 1);
+  }
+
+  /** Sets the bit in {@code runs} of each run that has one of the {@code rows} of {@code word}. */
+  void markRuns(long rows, int word, long[] runs) {
+    long ends = getLastRows(word) | Long.MIN_VALUE;
+    // Adding ones to the other rows of a run carries into its last row if any of them is set.
+    long bits = Long.compress(((rows & ~ends) + ~ends) | rows, ends);
+    int firstRun = getFirstRun(word);
+    runs[firstRun >>> 6] |= bits << firstRun;
+    runs[Math.min((firstRun >>> 6) + 1, runs.length - 1)] |= bits >>> 1 >>> ~firstRun;
+  }
+
+  /** Clears the {@code rows} whose run is not in the bitmap {@code runs}. */
+  void restrictRows(long[] runs, long[] rows) {
+    for (int first = 0; first < rows.length; first += Long.SIZE) {
+      for (long words = Bitmaps.matchNonzeroWords(rows, first); words != 0; words &= words - 1) {
+        int word = first + Long.numberOfTrailingZeros(words);
+        rows[word] &= expandRuns(runs, word);
+      }
+    }
+  }
+
+  /** Sets the bit in {@code runs} of each run that has one of {@code rows}. */
+  public void markRuns(long[] rows, long[] runs) {
+    for (int first = 0; first < rows.length; first += Long.SIZE) {
+      for (long words = Bitmaps.matchNonzeroWords(rows, first); words != 0; words &= words - 1) {
+        int word = first + Long.numberOfTrailingZeros(words);
+        markRuns(rows[word], word, runs);
+      }
+    }
+  }
+
+  private static Block buildBlock(Runs runs) {
+    long[] lastRows = Bitmaps.createRows(runs);
+    for (int run = 1; run <= runs.getRunCount(); run++) {
+      Bitmaps.setBit(lastRows, runs.getStart(run) - 1);
+    }
+    int[] firstRuns = new int[lastRows.length];
+    for (int word = 1; word < lastRows.length; word++) {
+      firstRuns[word] = firstRuns[word - 1] + Long.bitCount(lastRows[word - 1]);
+    }
+    return Block.create(
+        new long[0], MemorySegment.ofArray(lastRows), MemorySegment.ofArray(firstRuns));
+  }
+}

@@ -1,0 +1,75 @@
+package io.loglake.scan.funnel;
+
+import io.loglake.cache.KeyOrder;
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.block.Block;
+import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.column.CachedColumn;
+import io.loglake.cache.column.RowRanges;
+import io.loglake.cache.column.Runs;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.scan.filter.BlockName;
+import java.lang.foreign.MemorySegment;
+
+/** Divides the buckets of a shard into equal parts. A part is a range of runs in each segment. */
+final class BucketParts {
+  static final int COUNT = 512;
+  private static final BlockName NAME = BlockName.of(BucketParts.class);
+
+  private final SegmentReader reader;
+  private long firstRuns;
+
+  BucketParts(SegmentReader reader) {
+    this.reader = reader;
+  }
+
+  /** Returns the first run of {@code part}, or the run count for {@link #COUNT}. */
+  int findFirstRun(BucketRange buckets, int part) {
+    if (part == COUNT) {
+      return reader.getRuns().getRunCount();
+    }
+    if (firstRuns == 0) {
+      firstRuns = reader.getDerivedBlock(NAME, () -> buildBlock(reader, buckets)).getSection(0);
+    }
+    return NativeMemory.getInt(firstRuns, part);
+  }
+
+  int countLargestPartRows(BucketRange buckets) {
+    Runs runs = reader.getRuns();
+    int largestCount = 0;
+    for (int part = 1, start = 0; part <= COUNT; part++) {
+      int end = runs.getStart(findFirstRun(buckets, part));
+      largestCount = Math.max(largestCount, end - start);
+      start = end;
+    }
+    return largestCount;
+  }
+
+  /** Runs the binary searches of all parts together, so that each round decodes keys once. */
+  private static Block buildBlock(SegmentReader reader, BucketRange buckets) {
+    CachedColumn keys = reader.getKeys();
+    int runCount = reader.getRuns().getRunCount();
+    int[] firstRuns = new int[COUNT];
+    int[] probeIndexes = new int[COUNT];
+    RowRanges probes = new RowRanges();
+    for (int stride = Integer.highestOneBit(runCount); stride > 0; stride /= 2, probes.clear()) {
+      for (int part = 0; part < COUNT; part++) {
+        int run = Math.min(firstRuns[part] + stride, runCount) - 1;
+        if (part == 0 || run != probes.getRun(probes.getCount() - 1)) {
+          probes.addRange(run, 0, 1);
+        }
+        probeIndexes[part] = probes.getCount() - 1;
+      }
+      ColumnVector probedKeys = KeyOrder.flattenKeys(keys.readValues(probes));
+      for (int part = 0; part < COUNT; part++) {
+        if (Buckets.computeBucket(probedKeys, probeIndexes[part])
+            < buckets.start() + part * buckets.getBucketCount() / COUNT) {
+          firstRuns[part] = Math.min(firstRuns[part] + stride, runCount);
+        }
+      }
+    }
+    return Block.create(new long[0], MemorySegment.ofArray(firstRuns));
+  }
+}

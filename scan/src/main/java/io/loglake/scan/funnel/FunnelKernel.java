@@ -1,0 +1,209 @@
+package io.loglake.scan.funnel;
+
+import io.loglake.cache.KeyOrdinals;
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.column.Runs;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.Shard;
+import io.loglake.core.vector.Batch;
+import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.scan.filter.Bitmaps;
+import io.loglake.scan.filter.ScanFilter;
+import io.loglake.scan.task.ScanTask;
+import io.loglake.scan.task.ScanTask.ShardReader;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Runs a funnel over the shards of a task, in bucket ranges whose state fits the CPU cache. */
+final class FunnelKernel {
+  /** The target for {@link ShardFunnel#getPartSize}. */
+  private static final int PART_SIZE = 14_000;
+
+  /** Reading a run costs the run path as much as this many rows cost the row path. */
+  private static final int MIN_ROWS_PER_RUN = 24;
+
+  private static final double MAX_SPAN_SHARE = 0.125;
+
+  private static final int ROW_PATH_BYTES_PER_ROW = 100;
+  private static final int SAMPLED_RUN_COUNT = 64;
+  private static final int MAX_MIXED_SAMPLE_COUNT = SAMPLED_RUN_COUNT / 4;
+
+  private final ScanTask task;
+  private final FunnelQuery query;
+  private final MemoryAccount memory;
+  private final SpanIndexes indexes;
+  private final List<SideAggregate> sideAggregates;
+  private final PartSizes runPartSizes = new PartSizes();
+  private final PartSizes rowPartSizes = new PartSizes();
+
+  /** The sizes of one path's parts so far, and the selected rows or runs that they came from. */
+  private static final class PartSizes {
+    double totalSize = 4;
+    double selectedCount = 1;
+  }
+
+  FunnelKernel(ScanTask task, FunnelQuery query, MemoryAccount memory) {
+    this.memory = memory;
+    this.task = task;
+    this.query = query;
+    indexes = new SpanIndexes(task, query);
+    sideAggregates =
+        query.aggregate.calls().stream()
+            .filter(call -> !query.isResult(call))
+            .map(call -> new SideAggregate(task, query, call, memory))
+            .toList();
+  }
+
+  /** Adds all units to {@code output}, and returns its rows. */
+  List<Batch> computeRows(FunnelOutput output) {
+    List<Column> columns =
+        Stream.concat(
+                query.getColumns(), sideAggregates.stream().flatMap(SideAggregate::getColumns))
+            .distinct()
+            .toList();
+    task.recordColumnUse(columns);
+    FunnelBuffers buffers = task.resources.takeBuffers(FunnelBuffers.class, FunnelBuffers::new);
+    try (MemoryAccount bufferMemory = MemoryAccount.createForKernel(task.context)) {
+      buffers.startQuery(query, bufferMemory, memory);
+      for (Shard shard : task.shards) {
+        try (ShardReader reader = task.openShard(shard, columns);
+            MemoryAccount shardMemory = MemoryAccount.createForKernel(task.context)) {
+          ShardFunnel funnel = bindShard(shard, reader, buffers, shardMemory);
+          if (funnel instanceof RowFunnel rows
+              && output instanceof LevelCounts counts
+              && counts.ignoresLevelZero()) {
+            List<long[]> otherRows = rows.removeOtherRows();
+            computeParts(shard, reader, funnel, output);
+            if (counts.needsEmptyGroups()) {
+              rows.addEmptyGroups(otherRows, counts, buffers.cursor);
+            }
+          } else {
+            computeParts(shard, reader, funnel, output);
+          }
+          task.recordFiles(reader);
+        }
+      }
+      task.context.addCount(Counter.PATH_FUNNEL_STATES, query.writesStates ? 1 : 0);
+      task.resources.returnBuffers(buffers, buffers.finishQuery());
+      return output.finishRows();
+    }
+  }
+
+  private ShardFunnel bindShard(
+      Shard shard, ShardReader reader, FunnelBuffers buffers, MemoryAccount memory) {
+    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view());
+    ScanFilter filter = task.createFilter(shard);
+    if (reader.segments().isEmpty()
+        || !isRowPathCheaper(reader.segments(), ordinals)
+        || !fitsRowPath(shard, reader.segments())) {
+      return new RunFunnel(task, query, filter, ordinals, reader.segments(), buffers.scan, indexes);
+    }
+    task.context.addCount(Counter.PATH_FUNNEL_ROWS, 1);
+    return new RowFunnel(
+        task, query, filter, ordinals, reader.segments(), buffers.rowLevels, memory);
+  }
+
+  /** Decides from the query and from a sample of the runs of the largest of {@code segments}. */
+  private boolean isRowPathCheaper(List<SegmentReader> segments, KeyOrdinals ordinals) {
+    SegmentReader largest =
+        Collections.max(
+            segments, Comparator.comparingInt(segment -> segment.getRuns().getRowCount()));
+    Runs runs = largest.getRuns();
+    // A hot key is one part, which takes less memory on the run path and often ends early.
+    if (FunnelSegment.hasLongRuns(runs)) {
+      return false;
+    }
+    boolean readsMostRows =
+        query.needsEvents
+            || query.readsAllRows
+            || sideAggregates.stream().anyMatch(side -> side.filterConditions.isEmpty());
+    // The span index serves neither modes nor the literals of one query.
+    boolean readsMostRuns =
+        query.hasModes
+            || !sideAggregates.isEmpty()
+            || query.steps.stream().limit(2).anyMatch(step -> step.size() > 1);
+    if (readsMostRows || (readsMostRuns && hasCostlyRuns(runs))) {
+      return true;
+    }
+    if (!query.isGrouped()) {
+      return false;
+    }
+    long[] sample = Bitmaps.createEmpty(runs.getRunCount());
+    for (long index = 0; index < SAMPLED_RUN_COUNT; index++) {
+      Bitmaps.setBit(sample, (int) (index * runs.getRunCount() / SAMPLED_RUN_COUNT));
+    }
+    query.bindGroupings(ordinals, largest);
+    long[] mixedRuns = query.findMixedRuns(sample);
+    return mixedRuns == null || Bitmaps.countBits(mixedRuns) > MAX_MIXED_SAMPLE_COUNT;
+  }
+
+  /** Returns whether runs are short, or last so long that many cross the bounds of a time range. */
+  private static boolean hasCostlyRuns(Runs runs) {
+    double spanMillis = 0;
+    for (long index = 0; index < SAMPLED_RUN_COUNT; index++) {
+      spanMillis += runs.getSpan((int) (index * runs.getRunCount() / SAMPLED_RUN_COUNT));
+    }
+    return runs.getRowCount() < (long) MIN_ROWS_PER_RUN * runs.getRunCount()
+        || spanMillis / SAMPLED_RUN_COUNT
+            > MAX_SPAN_SHARE * ((double) runs.getTimes().maxMillis() - runs.getTimes().minMillis());
+  }
+
+  /**
+   * Returns whether the largest part, which may be one hot key, has enough memory on the row path.
+   */
+  private boolean fitsRowPath(Shard shard, List<SegmentReader> segments) {
+    long maxRowCount = task.context.getOperatorMemoryShare() / ROW_PATH_BYTES_PER_ROW;
+    return countRows(segments) <= maxRowCount
+        || segments.stream()
+                .mapToLong(
+                    segment -> new BucketParts(segment).countLargestPartRows(shard.buckets()))
+                .sum()
+            <= maxRowCount;
+  }
+
+  private static long countRows(List<SegmentReader> segments) {
+    return segments.stream().mapToLong(segment -> segment.getRuns().getRowCount()).sum();
+  }
+
+  private void computeParts(
+      Shard shard, ShardReader reader, ShardFunnel funnel, FunnelOutput output) {
+    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view());
+    PartSizes sizes = funnel instanceof RowFunnel ? rowPartSizes : runPartSizes;
+    double selectedPerPart = (double) funnel.getSelectedCount() / BucketParts.COUNT;
+    long taskRowCount = task.shards.size() * countRows(reader.segments());
+    int partSize = Math.clamp(task.table.getSegmentRows() / 16, 1, PART_SIZE);
+    for (int part = 0; part < BucketParts.COUNT; ) {
+      int remainingCount = BucketParts.COUNT - part;
+      double remainingSize =
+          remainingCount * selectedPerPart * sizes.totalSize / sizes.selectedCount;
+      int width =
+          Math.ceilDiv(
+              remainingCount, Math.clamp(Math.round(remainingSize / partSize), 1, remainingCount));
+      part += width;
+      query.hiddenGrouping.evictGroups(partSize);
+      if (output instanceof UnitRows) {
+        query.outputGrouping.evictGroups(partSize);
+      }
+      if (output instanceof LevelCounts counts) {
+        counts.setProgress(
+            (task.shards.indexOf(shard) + (double) part / BucketParts.COUNT) / task.shards.size(),
+            taskRowCount);
+      }
+      UnitResults units = funnel.computePart(shard.buckets(), part);
+      sizes.totalSize += funnel.getPartSize();
+      sizes.selectedCount += width * selectedPerPart;
+      try (MemoryAccount partMemory = MemoryAccount.createForKernel(task.context)) {
+        output.addUnits(
+            units,
+            ordinals,
+            sideAggregates.stream()
+                .filter(_ -> !query.omitsRows())
+                .map(aggregate -> aggregate.computeResults(funnel, units.count(), partMemory))
+                .toList());
+      }
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.loglake.scan.funnel;
+
+import com.google.common.collect.Iterables;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expressions;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.task.ResultMemory;
+import io.loglake.scan.task.ScanPipeline;
+import io.loglake.scan.task.ScanScope;
+import io.loglake.scan.task.ScanTask;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens an aggregate that has a funnel over a scan, or the aggregate or projection above such a
+ * one.
+ */
+public final class FunnelPath {
+  private FunnelPath() {}
+
+  /** Returns whether {@code node} has one of those forms. */
+  public static boolean matches(PlanNode node) {
+    return findFunnel(node) != null;
+  }
+
+  /** Returns null if the engine must compute {@code node}, which {@link #matches}. */
+  public static @Nullable BatchStream tryOpen(ScanScope scope, PlanNode node) {
+    PlanNode.Aggregate funnel = Objects.requireNonNull(findFunnel(node));
+    ScanPipeline pipeline = scope.tryMatchPipeline(funnel.input());
+    if (pipeline == null) {
+      return null;
+    }
+    ScanTask task = scope.createTask(pipeline);
+    return task.isLookupOnWideColumns()
+        ? null
+        : task.tryRunKernel(Counter.PATH_FUNNEL, () -> runKernel(scope, task, node, funnel));
+  }
+
+  private static PlanNode.@Nullable Aggregate findFunnel(PlanNode node) {
+    if (node instanceof PlanNode.Aggregate aggregate
+        && OuterAggregate.tryMatch(aggregate) instanceof OuterAggregate outer) {
+      return outer.funnel();
+    }
+    PlanNode input = node instanceof PlanNode.Project project ? project.input() : node;
+    return input instanceof PlanNode.Aggregate aggregate && FunnelQuery.hasFunnel(aggregate)
+        ? aggregate
+        : null;
+  }
+
+  private static BatchStream runKernel(
+      ScanScope scope, ScanTask task, PlanNode node, PlanNode.Aggregate funnel) {
+    OuterAggregate outer =
+        node instanceof PlanNode.Aggregate aggregate ? OuterAggregate.tryMatch(aggregate) : null;
+    List<Expression> outputs =
+        node instanceof PlanNode.Project project
+            ? project.expressions()
+            : Expressions.createReferences(funnel.getOutputTypes());
+    BitSet readColumns = new BitSet();
+    (outer == null ? outputs : Iterables.concat(outer.conjuncts(), outer.outputs()))
+        .forEach(expression -> readColumns.or(Expressions.findColumns(expression)));
+    try (MemoryAccount memory = MemoryAccount.createForKernel(task.context);
+        ResultMemory resultMemory = new ResultMemory(task.context)) {
+      FunnelQuery query = new FunnelQuery(task, funnel, readColumns::get, outer != null, memory);
+      WeightedAggregate weighted = outer == null ? null : WeightedAggregate.tryCreate(outer, query);
+      FunnelOutput output =
+          weighted == null
+              ? new UnitRows(query, resultMemory)
+              : new LevelCounts(query, weighted, memory, resultMemory);
+      PlanNode plan =
+          weighted != null
+              ? weighted.createPlan()
+              : outer != null
+                  ? outer.createPlan()
+                  : new PlanNode.Project(new PlanNode.Input(0, funnel.getOutputTypes()), outputs);
+      return scope.executeOver(
+          plan, resultMemory.openStream(new FunnelKernel(task, query, memory).computeRows(output)));
+    }
+  }
+}

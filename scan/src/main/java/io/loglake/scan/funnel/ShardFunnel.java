@@ -1,0 +1,20 @@
+package io.loglake.scan.funnel;
+
+import io.loglake.core.table.BucketRange;
+
+/** A funnel bound to the segments of one shard, which it computes part by part. */
+sealed interface ShardFunnel permits RowFunnel, RunFunnel {
+  /**
+   * Returns the number of selected rows or runs, to which the sizes of the parts are proportional.
+   */
+  long getSelectedCount();
+
+  /** Returns the units between the previous part and {@code endPart} of {@link BucketParts}. */
+  UnitResults computePart(BucketRange buckets, int endPart);
+
+  /** Returns a measure of the memory that the last part took. */
+  int getPartSize();
+
+  /** Adds the rows of the last part that {@code aggregate} selects to it. */
+  void addSideRows(SideAggregate aggregate);
+}

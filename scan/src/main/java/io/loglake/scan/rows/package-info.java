@@ -1,0 +1,2 @@
+/** Decodes the rows that pass a filter into batches for the generic engine. */
+package io.loglake.scan.rows;

@@ -1,0 +1,39 @@
+package io.loglake.scan.task;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.loglake.scan.filter.BlockName;
+import java.time.Duration;
+import java.util.List;
+
+/** The most used names of one kind of index, of all tables. Thread-safe. */
+public final class RecentNames {
+  private static final int MAX_COUNT = 512;
+
+  /** The values are soft, because a name may hold a long list of literals. */
+  private final Cache<Integer, Entry> entryByHash =
+      Caffeine.newBuilder()
+          .maximumSize(MAX_COUNT)
+          .expireAfterAccess(Duration.ofMinutes(10))
+          .softValues()
+          .executor(Runnable::run)
+          .build();
+
+  private record Entry(long tableId, BlockName name) {}
+
+  public void addName(long tableId, BlockName name) {
+    Entry entry = new Entry(tableId, name);
+    var _ = entryByHash.get(entry.hashCode(), _ -> entry);
+  }
+
+  public long getCount() {
+    return entryByHash.estimatedSize();
+  }
+
+  public List<BlockName> listNames(long tableId) {
+    return entryByHash.asMap().values().stream()
+        .filter(entry -> entry.tableId == tableId)
+        .map(Entry::name)
+        .toList();
+  }
+}

@@ -1,0 +1,137 @@
+package io.loglake.scan.task;
+
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TimeRange;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.Expressions;
+import io.loglake.scan.filter.Comparisons;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a filter over a table scan implies about the time and the bucket key of every matching row.
+ *
+ * @param times contains the time of every matching row; {@code minMillis > maxMillis} if none can
+ *     match
+ * @param keys the boxed bucket keys that can match, with null for the NULL key; null if any key can
+ * @param residual the conjuncts that {@code times} and {@code keys} do not express exactly
+ */
+public record ScanPredicates(
+    TimeRange times, @Nullable Set<@Nullable Object> keys, List<Expression> residual) {
+  /** Analyzes {@code predicate}, whose column references index {@code scanColumns}. */
+  public static ScanPredicates extract(
+      TableSchema schema, List<Column> scanColumns, @Nullable Expression predicate) {
+    if (predicate == null) {
+      return new ScanPredicates(TimeRange.ALL, null, List.of());
+    }
+    List<Integer> fieldIds = scanColumns.stream().map(Column::fieldId).toList();
+    int timeIndex = fieldIds.indexOf(schema.timeFieldId());
+    int keyIndex = fieldIds.indexOf(schema.bucketFieldId());
+    List<Expression> residual =
+        Expressions.splitConjuncts(predicate).stream()
+            .filter(
+                conjunct ->
+                    getComparisonRange(conjunct, timeIndex) == null
+                        && Comparisons.extractValues(conjunct, keyIndex) == null)
+            .toList();
+    return new ScanPredicates(
+        extractTimes(predicate, timeIndex), extractKeys(predicate, keyIndex), residual);
+  }
+
+  /** Returns the buckets of {@link #keys}, or null if any key can match. */
+  public @Nullable TreeSet<Integer> getBuckets() {
+    if (keys == null) {
+      return null;
+    }
+    TreeSet<Integer> buckets = new TreeSet<>();
+    keys.forEach(key -> buckets.add(computeBucket(key)));
+    return buckets;
+  }
+
+  /** Returns whether a matching row can be in {@code buckets}. */
+  public boolean canMatch(BucketRange buckets) {
+    return times.minMillis() <= times.maxMillis()
+        && (keys == null || keys.stream().anyMatch(key -> buckets.contains(computeBucket(key))));
+  }
+
+  static int computeBucket(@Nullable Object key) {
+    if (key instanceof String text) {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      return Buckets.computeBucket(bytes, 0, bytes.length);
+    }
+    return key == null ? Buckets.NULL_KEY_BUCKET : Buckets.computeBucket((Long) key);
+  }
+
+  private static TimeRange extractTimes(Expression predicate, int timeIndex) {
+    if (predicate instanceof Call call
+        && (call.function().equals("and") || call.function().equals("or"))) {
+      boolean isAnd = call.function().equals("and");
+      long min = isAnd ? Long.MIN_VALUE : Long.MAX_VALUE;
+      long max = isAnd ? Long.MAX_VALUE : Long.MIN_VALUE;
+      for (Expression argument : call.arguments()) {
+        TimeRange range = extractTimes(argument, timeIndex);
+        min = isAnd ? Math.max(min, range.minMillis()) : Math.min(min, range.minMillis());
+        max = isAnd ? Math.min(max, range.maxMillis()) : Math.max(max, range.maxMillis());
+      }
+      return new TimeRange(min, max);
+    }
+    return Objects.requireNonNullElse(getComparisonRange(predicate, timeIndex), TimeRange.ALL);
+  }
+
+  /** Returns the range that is equivalent to a comparison of the time column with a literal. */
+  private static @Nullable TimeRange getComparisonRange(Expression predicate, int timeIndex) {
+    if (!(predicate instanceof Call call
+        && call.arguments().size() == 2
+        && call.arguments().get(0) instanceof ColumnReference column
+        && column.index() == timeIndex
+        && call.arguments().get(1) instanceof Literal literal
+        && literal.value() instanceof Long value
+        && value != Long.MIN_VALUE
+        && value != Long.MAX_VALUE)) {
+      return null;
+    }
+    // Long.MIN_VALUE stands for a NULL time, which no comparison matches.
+    return switch (call.function()) {
+      case "=" -> new TimeRange(value, value);
+      case ">=" -> new TimeRange(value, Long.MAX_VALUE);
+      case ">" -> new TimeRange(value + 1, Long.MAX_VALUE);
+      case "<=" -> new TimeRange(Long.MIN_VALUE + 1, value);
+      case "<" -> new TimeRange(Long.MIN_VALUE + 1, value - 1);
+      default -> null;
+    };
+  }
+
+  private static @Nullable Set<@Nullable Object> extractKeys(Expression predicate, int keyIndex) {
+    if (!(predicate instanceof Call call
+        && (call.function().equals("and") || call.function().equals("or")))) {
+      return Comparisons.extractValues(predicate, keyIndex);
+    }
+    boolean isAnd = call.function().equals("and");
+    Set<@Nullable Object> keys = null;
+    for (Expression argument : call.arguments()) {
+      Set<@Nullable Object> candidates = extractKeys(argument, keyIndex);
+      if (candidates == null) {
+        if (!isAnd) {
+          return null;
+        }
+      } else if (keys == null) {
+        keys = candidates;
+      } else if (isAnd) {
+        keys.retainAll(candidates);
+      } else {
+        keys.addAll(candidates);
+      }
+    }
+    return keys;
+  }
+}

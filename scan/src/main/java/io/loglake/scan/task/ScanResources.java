@@ -1,0 +1,43 @@
+package io.loglake.scan.task;
+
+import io.loglake.scan.filter.DictionaryMatches;
+import io.loglake.scan.filter.UsageTracker;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** What the scans of one node share. Thread-safe. */
+public final class ScanResources {
+  /** Working memory larger than this is left to the garbage collector. */
+  private static final long MAX_POOLED_BYTES = 32 << 20;
+
+  public final boolean usesKernels;
+  public final UsageTracker usage;
+  public final DictionaryMatches dictionaryMatches = new DictionaryMatches();
+  public final RecentNames funnelPrefixes = new RecentNames();
+  private final int coreCount;
+  private final Map<Class<?>, BlockingQueue<Object>> poolByType = new ConcurrentHashMap<>();
+
+  public ScanResources(boolean usesKernels, UsageTracker usage, int coreCount) {
+    this.usesKernels = usesKernels;
+    this.usage = usage;
+    this.coreCount = coreCount;
+  }
+
+  /** Returns the working memory of an earlier kernel, or new memory from {@code factory}. */
+  public <T> T takeBuffers(Class<T> type, Supplier<T> factory) {
+    return Objects.requireNonNullElseGet(type.cast(getPool(type).poll()), factory);
+  }
+
+  /** Only a kernel that succeeds returns its memory, which is then in a consistent state. */
+  public void returnBuffers(Object buffers, long sizeBytes) {
+    var _ = sizeBytes < MAX_POOLED_BYTES && getPool(buffers.getClass()).offer(buffers);
+  }
+
+  private BlockingQueue<Object> getPool(Class<?> type) {
+    return poolByType.computeIfAbsent(type, _ -> new ArrayBlockingQueue<>(coreCount));
+  }
+}

@@ -1,0 +1,77 @@
+package io.loglake.scan.task;
+
+import io.loglake.cache.DictionaryLease;
+import io.loglake.cache.TableCache;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.Engine;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.filter.Cohort;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some shards of one snapshot of a table, as one thread of a query reads them, and the cohorts that
+ * restrict their keys.
+ */
+public record ScanScope(
+    TableCache table,
+    DictionaryLease dictionaries,
+    TableSnapshot snapshot,
+    List<Shard> shards,
+    List<Cohort> cohorts,
+    QueryContext context,
+    ScanResources resources) {
+  public ScanScope addCohort(Cohort cohort) {
+    return new ScanScope(
+        table,
+        dictionaries,
+        snapshot,
+        shards,
+        Stream.concat(cohorts.stream(), Stream.of(cohort)).toList(),
+        context,
+        resources);
+  }
+
+  public TableSchema getSchema() {
+    return snapshot.getDefinition().schema();
+  }
+
+  /** Returns null unless {@code node} is projections and filters over a scan of this table. */
+  public @Nullable ScanPipeline tryMatchPipeline(PlanNode node) {
+    ScanPipeline pipeline = ScanPipeline.tryMatch(node);
+    return pipeline != null && pipeline.scan().tableId() == snapshot.getDefinition().tableId()
+        ? pipeline
+        : null;
+  }
+
+  /** Returns a task for {@link ScanTask#tryRunKernel}. Its pipeline may read derived columns. */
+  public ScanTask createTask(ScanPipeline pipeline) {
+    return createTask(pipeline, true);
+  }
+
+  /** Returns a task whose derived columns cannot fail, for a scan that streams its output. */
+  public ScanTask createStreamingTask(ScanPipeline pipeline) {
+    return createTask(pipeline, false);
+  }
+
+  private ScanTask createTask(ScanPipeline pipeline, boolean allowsFailures) {
+    // A lookup reads too few rows to amortize a column.
+    boolean isLookup =
+        ScanPredicates.extract(getSchema(), pipeline.scan().columns(), pipeline.getPredicate())
+                .keys()
+            != null;
+    return new ScanTask(
+        this,
+        isLookup ? pipeline : ExpressionCaching.rewritePipeline(this, pipeline, allowsFailures));
+  }
+
+  /** Runs {@code plan} in the engine, with {@code input} as its only leaf. */
+  public BatchStream executeOver(PlanNode plan, BatchStream input) {
+    return Engine.execute(plan, node -> node instanceof PlanNode.Input ? input : null, context);
+  }
+}

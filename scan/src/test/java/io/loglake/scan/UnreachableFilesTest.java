@@ -1,0 +1,121 @@
+package io.loglake.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.vector.Batch;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.Plans.Measure;
+import io.loglake.workload.EventBatchBuilder;
+import io.loglake.workload.EventGenerator;
+import io.loglake.workload.EventSchema;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A query fails only if it needs uncached bytes of an unreachable file. */
+class UnreachableFilesTest {
+  private static final List<Shard> WHOLE_TABLE = List.of(Shard.of(BucketRange.ALL));
+
+  private final EventGenerator generator = new EventGenerator(1, 500, 3000, false, 0);
+  private final Plans plans = new Plans(EventSchema.TABLE_SCHEMA);
+  private TestTable table;
+  private long nowMillis = 1_800_000_000_000L;
+
+  @BeforeEach
+  void createTable(@TempDir Path directory) {
+    table = new TestTable(EventSchema.TABLE_SCHEMA, directory, Map.of());
+  }
+
+  @AfterEach
+  void closeTable() {
+    table.close();
+  }
+
+  @Test
+  void readsNewRowsInAColdShardWithAnUnreachableFile() {
+    appendRows(60);
+    makeFilesUnreachable();
+    long startMillis = nowMillis;
+    int rowCount = appendRows(5);
+
+    assertThat(countRows("page", List.of(plans.compare("event_time", ">=", startMillis))))
+        .isEqualTo(rowCount);
+    assertThatThrownBy(() -> countRows("page", List.of())).hasMessageContaining("No replica");
+  }
+
+  @Test
+  void answersFromCachedInputsWhileTheOutputOfACompactionIsUnreachable() {
+    long rowCount = appendRows(20);
+    table.service.setOwnedShards(table.getSnapshot(), WHOLE_TABLE, List.of());
+    IntStream.range(0, 3).forEach(_ -> countRows("page", List.of()));
+    List<DataFile> inputs = table.getSnapshot().files();
+    DataFile output = table.writeFile(1, table.readRows(inputs, WHOLE_TABLE.getFirst()));
+    makeFilesUnreachable();
+    table.store.unreachablePaths.add(output.path());
+    table.commitChange(TableChange.Operation.COMPACT, List.of(output), inputs);
+
+    for (int round = 0; round < 30; round++) {
+      table.advanceClock(Duration.ofSeconds(10));
+      rowCount += appendRows(1);
+      table.runMaintenance();
+      assertThat(countRows("page", List.of())).isEqualTo(rowCount);
+      assertThatThrownBy(
+              () ->
+                  table.execute(
+                      plans.scan(List.of(plans.compare("user_id", "=", findFirstUserId()))),
+                      table.getSnapshot(),
+                      WHOLE_TABLE))
+          .hasMessageContaining("No replica");
+    }
+  }
+
+  private long findFirstUserId() {
+    return generator.openSession(generator.findSessionIndex(1_800_000_005_000L)).getUserId();
+  }
+
+  private void makeFilesUnreachable() {
+    table.getSnapshot().files().forEach(file -> table.store.unreachablePaths.add(file.path()));
+  }
+
+  /** Appends a file without late rows, and returns its row count. */
+  private int appendRows(int durationSeconds) {
+    EventBatchBuilder rows = new EventBatchBuilder(100_000);
+    long startMillis = nowMillis;
+    nowMillis += 1000L * durationSeconds;
+    generator.generateEvents(
+        startMillis,
+        nowMillis,
+        _ -> true,
+        event -> {
+          if (event.getEventTimeMillis() >= startMillis) {
+            rows.appendEvent(event, 0, rows.getRowCount());
+          }
+        });
+    Batch batch = rows.build();
+    table.appendRows(batch);
+    return batch.rowCount();
+  }
+
+  private long countRows(String groupColumn, List<Expression> conjuncts) {
+    PlanNode plan =
+        Plans.aggregate(
+            plans.scan(conjuncts),
+            List.of(plans.column(groupColumn)),
+            List.of(Measure.of("count")));
+    return table.execute(plan, table.getSnapshot(), WHOLE_TABLE).stream()
+        .mapToLong(row -> (Long) row.getLast())
+        .sum();
+  }
+}
