@@ -183,9 +183,9 @@ final class FunnelKernel {
           Math.ceilDiv(
               remainingCount, Math.clamp(Math.round(remainingSize / partSize), 1, remainingCount));
       part += width;
-      query.hiddenGrouping.evictGroups(partSize);
+      query.hiddenGrouping.clearGroupsIfOverLimit(partSize);
       if (output instanceof UnitRows) {
-        query.outputGrouping.evictGroups(partSize);
+        query.outputGrouping.clearGroupsIfOverLimit(partSize);
       }
       if (output instanceof LevelCounts counts) {
         counts.setProgress(

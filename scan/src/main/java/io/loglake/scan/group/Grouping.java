@@ -274,7 +274,7 @@ public final class Grouping {
    * Keeps the hash tables within the CPU cache. The ids so far may be assigned again, unless they
    * are from {@link #listGroups}.
    */
-  public void evictGroups(int maxGroupCount) {
+  public void clearGroupsIfOverLimit(int maxGroupCount) {
     List<HashedValues> tables =
         Streams.stream(Iterables.filter(dimensions, ValueDimension.class))
             .map(dimension -> dimension.values)

@@ -3,9 +3,15 @@ package io.loglake.scan.group;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.Vectors;
+import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.hash.GroupTable;
 import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.value.ValueOrder;
+import io.loglake.scan.task.KernelDeclinedException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link GroupTable} that is created at its first use, and whose memory can be released. */
@@ -30,7 +36,26 @@ final class HashedValues {
     long usedBytes = memory.getUsedBytes();
     int[] ids = target.insertRows(new Batch(columns, count));
     sizeBytes += memory.getUsedBytes() - usedBytes;
+    if (ValueOrder.hasEqualVariants(types.getFirst())) {
+      checkIdenticalValues(columns.getFirst(), Arrays.copyOf(ids, count));
+    }
     return ids;
+  }
+
+  /**
+   * An id decodes to one value for all groups, so the engine must group values that are equal but
+   * not identical, such as 0 and -0, or 1 month and 30 days.
+   */
+  private void checkIdenticalValues(ColumnVector values, int[] ids) {
+    DataType type = types.getFirst();
+    ColumnVector decoded = getRows(ids).getFirst();
+    for (int row = 0; row < ids.length; row++) {
+      if (!Objects.equals(
+          Vectors.getValue(values, type, row), Vectors.getValue(decoded, type, row))) {
+        throw new KernelDeclinedException(
+            Counter.DECLINED_GROUPS, "equal group values are not identical: type=" + type);
+      }
+    }
   }
 
   List<ColumnVector> getRows(int[] ids) {
