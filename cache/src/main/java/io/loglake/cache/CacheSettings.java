@@ -2,6 +2,7 @@ package io.loglake.cache;
 
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.Units;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,7 +12,7 @@ public final class CacheSettings {
       Setting.ofBytes(
           "cache.memory_size",
           "0",
-          "Native memory for cached data; 0 takes 80% of the query role's share");
+          "Native memory for cached data; 0 takes 85% of the query role's share");
   public static final Setting<Optional<Long>> DISK_SIZE =
       new Setting<>(
           "cache.disk_size",
@@ -22,7 +23,13 @@ public final class CacheSettings {
       Setting.ofInteger("cache.segment_rows", "2000000", "Target size of a cache segment in rows")
           .requirePositive();
 
-  public static final List<Setting<?>> SETTINGS = List.of(MEMORY_SIZE, DISK_SIZE, SEGMENT_ROWS);
+  public static final Setting<Duration> ERASURE_INTERVAL =
+      Setting.ofDuration(
+          "cache.erasure_interval",
+          "6h",
+          "How often a query node empties the dictionaries of tables from which rows were deleted. It then loads their coded columns again");
+  public static final List<Setting<?>> SETTINGS =
+      List.of(ERASURE_INTERVAL, MEMORY_SIZE, DISK_SIZE, SEGMENT_ROWS);
 
   private CacheSettings() {}
 }

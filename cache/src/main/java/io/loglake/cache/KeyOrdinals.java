@@ -1,171 +1,157 @@
 package io.loglake.cache;
 
+import com.google.common.collect.MapMaker;
 import io.loglake.cache.block.Block;
-import io.loglake.cache.column.RowRanges;
+import io.loglake.cache.block.BlockGroup;
+import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.column.FixedColumn;
+import io.loglake.cache.column.KeyPacking;
+import io.loglake.cache.column.TextKeyColumn;
+import io.loglake.cache.dictionary.CodeSample;
+import io.loglake.cache.dictionary.ValueTable;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
-import io.loglake.core.vector.VectorBuilder;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Numbers the bucket keys of one shard densely, so that kernels index arrays by key across
- * segments. The NULL key is 0. All numberings of a node share one heap limit; a kernel that would
- * exceed it gets {@code OUT_OF_MEMORY} and leaves the work to the engine. Thread-safe.
+ * segments. The keys that a segment adds get ascending ordinals in the order of its runs. The NULL
+ * key is 0. Thread-safe.
  */
 public final class KeyOrdinals {
   public static final int NULL_ORDINAL = 0;
-  private static final int BATCH_RUN_COUNT = 4096;
-  private static final int LONG_KEY_BYTES = 32;
 
-  /** Without the text itself. */
-  private static final int TEXT_KEY_BYTES = 104;
+  private static final int BATCH_SIZE = 4096;
+  private static final int MIN_STALE_LIMIT = 4096;
 
-  /** Names this numbering's blocks without keeping its maps reachable. */
-  private final Object blockName = new Object();
+  /** Identifies this numbering's blocks without keeping it reachable. */
+  private final BlockKey.Index blockKey = new BlockKey.Index() {};
 
-  private final Long2IntOpenHashMap ordinalByLong = new Long2IntOpenHashMap();
-  private final Object2IntOpenHashMap<ByteBuffer> ordinalByText = new Object2IntOpenHashMap<>();
+  private final ValueTable table;
+  private final AtomicInteger limit = new AtomicInteger(1);
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  /** The key of each ordinal from 1, in the list of its type. */
-  private final LongArrayList longKeys = new LongArrayList();
+  /**
+   * The {@link CodeSample} of each segment. Its indexes may hold ordinals after their own block is
+   * evicted.
+   */
+  private final Map<BlockGroup, long[]> sampleBySegment = new MapMaker().weakKeys().makeMap();
 
-  private final List<byte[]> textKeys = new ArrayList<>();
-  private volatile int limit = 1;
-
-  private final AtomicLong availableBytes;
-  private long usedBytes;
-  private volatile long reservedBytes;
-  private boolean isClosed;
-
-  /** {@code availableBytes} is the heap that the numberings of the node may still reserve. */
-  KeyOrdinals(AtomicLong availableBytes) {
-    this.availableBytes = availableBytes;
+  KeyOrdinals(DataType type, LongConsumer sizeListener) {
+    table = ValueTable.create(type, sizeListener);
   }
 
   /** Returns the address of an int array with the ordinal of each run of {@code reader}. */
   public long getRunOrdinals(SegmentReader reader) {
-    return reader.getDerivedBlock(blockName, () -> buildBlock(reader)).getSection(0);
+    return reader.getDerivedBlock(blockKey, () -> buildBlock(reader)).getSection(0);
   }
 
-  /** Returns what the name of a block that holds ordinals must include. */
-  public Object getBlockName() {
-    return blockName;
+  /** Returns what the key of a block that holds ordinals must include. */
+  public BlockKey.Index getBlockName() {
+    return blockKey;
   }
 
   /** Returns the keys of {@code ordinals}. */
-  public synchronized ColumnVector decodeKeys(DataType type, int[] ordinals) {
-    if (type.isLongBacked()) {
-      long[] values = new long[ordinals.length];
-      boolean[] nulls = new boolean[ordinals.length];
-      for (int index = 0; index < values.length; index++) {
-        nulls[index] = ordinals[index] == NULL_ORDINAL;
-        values[index] = nulls[index] ? 0 : longKeys.getLong(ordinals[index] - 1);
-      }
-      return new LongVector(values, nulls, values.length);
-    }
-    VectorBuilder keys = new VectorBuilder(type);
-    for (int ordinal : ordinals) {
-      if (ordinal == NULL_ORDINAL) {
-        keys.appendNull();
-      } else {
-        keys.appendBytes(textKeys.get(ordinal - 1), 0, textKeys.get(ordinal - 1).length);
-      }
-    }
-    return keys.build();
+  public ColumnVector decodeKeys(int[] ordinals) {
+    ColumnVector keys = table.decodeCodes(ordinals, ordinals.length);
+    return keys instanceof BytesVector packed ? KeyPacking.unpackKeys(packed) : keys;
   }
 
   /** Returns one more than the largest ordinal so far. */
   public int getLimit() {
-    return limit;
+    return limit.get();
+  }
+
+  /** Returns the ordinal of each of the flat {@code keys}, which must belong to this shard. */
+  public int[] assignOrdinals(ColumnVector keys) {
+    return insertKeys(keys instanceof BytesVector text ? KeyPacking.packKeys(text) : keys);
+  }
+
+  private int[] insertKeys(ColumnVector keys) {
+    int[] ordinals = table.insertValues(keys, ValueTable.MAX_SIZE);
+    if (ordinals == null) {
+      throw new LogLakeException(
+          ErrorCode.OUT_OF_MEMORY, "A shard has too many keys: keyCount=" + table.getSize());
+    }
+    limit.accumulateAndGet(table.getSize() + 1, Math::max);
+    return ordinals;
   }
 
   long getSizeBytes() {
-    return reservedBytes;
+    return table.getSizeBytes();
   }
 
-  /** Accepts no more keys, and returns the reserved heap. */
-  synchronized void close() {
-    isClosed = true;
-    availableBytes.addAndGet(reservedBytes);
-    reservedBytes = 0;
+  /** Returns whether most keys are of segments that no longer exist. */
+  boolean isStale() {
+    sampleBySegment.keySet().removeIf(BlockGroup::isDropped);
+    return getLimit() > MIN_STALE_LIMIT
+        && CodeSample.isMostlyUnused(sampleBySegment.values().stream(), getLimit());
   }
 
-  private synchronized void reserveKey(int sizeBytes) {
-    if (usedBytes + sizeBytes > reservedBytes) {
-      long addedBytes = sizeBytes + reservedBytes / 16;
-      if (isClosed
-          || availableBytes.getAndUpdate(bytes -> bytes < addedBytes ? bytes : bytes - addedBytes)
-              < addedBytes) {
-        throw new LogLakeException(
-            ErrorCode.OUT_OF_MEMORY,
-            "No heap is left to number bucket keys: usedBytes=" + usedBytes);
-      }
-      reservedBytes += addedBytes;
+  /** Adds a reference unless the memory has been freed. */
+  boolean tryRetain() {
+    return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) != 0;
+  }
+
+  void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      table.seal(0);
     }
-    usedBytes += sizeBytes;
   }
 
   private Block buildBlock(SegmentReader reader) {
     int[] ordinals = new int[reader.getRuns().getRunCount()];
-    for (int start = 0; start < ordinals.length; start += BATCH_RUN_COUNT) {
-      RowRanges firstRows = new RowRanges();
-      for (int run = start; run < Math.min(ordinals.length, start + BATCH_RUN_COUNT); run++) {
-        firstRows.addRange(run, 0, 1);
-      }
-      int[] batch = assignOrdinals(KeyOrder.flattenKeys(reader.getKeys().readValues(firstRows)));
-      System.arraycopy(batch, 0, ordinals, start, batch.length);
+    if (reader.getKeys() instanceof TextKeyColumn text) {
+      assignTextKeys(text, ordinals);
+    } else {
+      assignNumberKeys((FixedColumn) reader.getKeys(), ordinals);
     }
+    CodeSample sample = new CodeSample();
+    sample.addCodes(ordinals, ordinals.length, getLimit() - 1);
+    sampleBySegment.put(reader.getBlockGroup(), sample.toWords());
     return Block.create(new long[0], MemorySegment.ofArray(ordinals));
   }
 
-  private synchronized int[] assignOrdinals(ColumnVector keys) {
-    int[] ordinals = new int[keys.size()];
-    for (int position = 0; position < ordinals.length; position++) {
-      if (!keys.isNull(position)) {
-        ordinals[position] =
-            keys instanceof BytesVector text
-                ? assignOrdinal(
-                    Arrays.copyOfRange(
-                        text.bytes(), text.offsets()[position], text.offsets()[position + 1]))
-                : assignOrdinal(((LongVector) keys).values()[position]);
+  private void assignTextKeys(TextKeyColumn keys, int[] ordinalByRun) {
+    int[] ordinalByKey = new int[keys.getKeyCount()];
+    for (int start = 0; start < ordinalByKey.length; start += BATCH_SIZE) {
+      int[] indexes =
+          IntStream.range(start, Math.min(ordinalByKey.length, start + BATCH_SIZE)).toArray();
+      System.arraycopy(
+          insertKeys(keys.readPackedKeys(indexes, indexes.length)),
+          0,
+          ordinalByKey,
+          start,
+          indexes.length);
+    }
+    for (int run = 0; run < ordinalByRun.length; run++) {
+      ordinalByRun[run] = ordinalByKey[keys.findKey(run)];
+    }
+  }
+
+  private void assignNumberKeys(FixedColumn keys, int[] ordinalByRun) {
+    for (int start = 0; start < ordinalByRun.length; start += BATCH_SIZE) {
+      long[] values = new long[Math.min(BATCH_SIZE, ordinalByRun.length - start)];
+      boolean[] nulls = new boolean[values.length];
+      for (int index = 0; index < values.length; index++) {
+        long stored = keys.getRunValue(start + index);
+        nulls[index] = stored == 0;
+        values[index] = keys.getBase() + stored;
       }
+      System.arraycopy(
+          insertKeys(new LongVector(values, nulls, values.length)),
+          0,
+          ordinalByRun,
+          start,
+          values.length);
     }
-    limit = 1 + longKeys.size() + textKeys.size();
-    return ordinals;
-  }
-
-  private int assignOrdinal(long key) {
-    int ordinal = ordinalByLong.get(key);
-    if (ordinal != NULL_ORDINAL) {
-      return ordinal;
-    }
-    reserveKey(LONG_KEY_BYTES);
-    longKeys.add(key);
-    ordinalByLong.put(key, longKeys.size());
-    return longKeys.size();
-  }
-
-  private int assignOrdinal(byte[] key) {
-    ByteBuffer text = ByteBuffer.wrap(key);
-    int ordinal = ordinalByText.getInt(text);
-    if (ordinal != NULL_ORDINAL) {
-      return ordinal;
-    }
-    reserveKey(TEXT_KEY_BYTES + key.length);
-    textKeys.add(key);
-    ordinalByText.put(text, textKeys.size());
-    return textKeys.size();
   }
 }

@@ -7,10 +7,20 @@ import java.util.concurrent.CompletableFuture;
 public interface ReadContext {
   ObjectStore.ReadPriority getPriority();
 
+  DictionaryLease getDictionaries();
+
+  /** Returns whether the scan is treated like one with a rare column, whatever its columns. */
+  default boolean isCostly() {
+    return false;
+  }
+
   /** Waits for {@code future}; may throw if the query is canceled. */
   <T> T await(CompletableFuture<T> future);
 
   void recordHit();
 
+  default void recordIndexBuild(long cpuNanos) {}
+
+  /** Loads that read ahead call this on their own threads. */
   void recordMiss(long remoteBytes);
 }

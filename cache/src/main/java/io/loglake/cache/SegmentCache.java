@@ -1,10 +1,21 @@
 package io.loglake.cache;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import io.loglake.cache.block.BlockCache;
-import io.loglake.cache.column.DictionaryBudget;
+import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.checkpoint.CacheCheckpointer;
+import io.loglake.cache.dictionary.DictionaryBudget;
+import io.loglake.cache.segment.Segment;
+import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.cache.shard.FileSet;
+import io.loglake.cache.shard.KeySegments;
+import io.loglake.cache.shard.ShardCache;
+import io.loglake.cache.shard.ShardMaintenance;
+import io.loglake.cache.shard.ValueSegments;
+import io.loglake.cache.source.FileReaders;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
@@ -27,8 +38,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -61,6 +75,7 @@ public final class SegmentCache implements AutoCloseable {
   final FileReaders readers;
   final SegmentLoader loader;
   final KeySegments keySegments;
+  final ValueSegments valueSegments;
   final Semaphore largeBuildPermits;
 
   /** The rows that standby shards may still load; negative after a large segment. */
@@ -69,23 +84,41 @@ public final class SegmentCache implements AutoCloseable {
   final DictionaryBudget dictionaryBudget;
   final Clock clock;
   final int segmentRows;
-  final LoadingCache<ShardCache, KeyOrdinals> keyOrdinals;
+  final Cache<ShardCache, KeyOrdinals> keyOrdinals;
   private final Map<Long, TableCache> tables = new ConcurrentHashMap<>();
   private final ScheduledExecutorService scheduler;
   private final ExecutorService maintenanceThreads;
+  private final ExecutorService diskWriter =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          BackgroundThreads.createFactory("cache-disk-write-"),
+          (write, _) -> write.run());
   private final CacheCheckpointer checkpointer;
   private final long standbyRowsPerHousekeeping;
+  private final long erasureIntervalMillis;
+  private long lastErasureMillis;
+  volatile long firstRetainedSnapshotId;
   private long roundCount;
+  private volatile int backgroundSlowdown = 1;
 
   public SegmentCache(NodeContext node, ObjectStore store) {
     Settings settings = node.settings();
     clock = node.clock();
+    erasureIntervalMillis = settings.get(CacheSettings.ERASURE_INTERVAL).toMillis();
+    // The nodes of a cluster reload their columns at different times.
+    lastErasureMillis =
+        clock.millis() - ThreadLocalRandom.current().nextLong(erasureIntervalMillis + 1);
     checkpointer = new CacheCheckpointer(node.dataDirectory().resolve("blocks.manifest"), clock);
     blocks =
         new BlockCache(
             computeLimits(node),
             node.dataDirectory().resolve("blocks"),
             checkpointer.getRestorableFileNames(),
+            diskWriter,
             node.meterRegistry());
     largeBuildPermits = new Semaphore(1 + node.coreCount() / 4);
     standbyRowsPerHousekeeping =
@@ -96,28 +129,38 @@ public final class SegmentCache implements AutoCloseable {
     node.meterRegistry().gauge("loglake.cache.warm", this, cache -> cache.isWarm() ? 1 : 0);
     segmentRows = Math.max(1, settings.get(CacheSettings.SEGMENT_ROWS));
     readers = new FileReaders(store, node.heapBytes() / 10);
-    dictionaryBudget = new DictionaryBudget(node.heapBytes() / 16);
+    long dictionaryBytes = BlockCache.UNCHARGED_BYTES + blocks.getMemoryCapacityBytes() / 4;
+    dictionaryBudget =
+        new DictionaryBudget(dictionaryBytes, node.heapBytes() / 16, blocks::addUnevictableBytes);
     node.meterRegistry()
         .gauge(
-            "loglake.cache.dictionary.bytes", dictionaryBudget, DictionaryBudget::getReservedBytes);
+            "loglake.cache.dictionary.bytes", dictionaryBudget, DictionaryBudget::getNativeBytes);
     keySegments = new KeySegments(blocks);
-    loader = new SegmentLoader(node, segmentRows);
-    // Eviction follows the weights only every few seconds, so growth has a limit of its own.
-    AtomicLong availableOrdinalBytes = new AtomicLong(node.heapBytes() / 5);
+    valueSegments = new ValueSegments(blocks);
+    loader = new SegmentLoader(node);
     keyOrdinals =
         Caffeine.newBuilder()
-            .maximumWeight(node.heapBytes() / 6)
+            .maximumWeight(dictionaryBytes)
             .<ShardCache, KeyOrdinals>weigher(
-                (_, ordinals) -> (int) Math.min(Integer.MAX_VALUE, ordinals.getSizeBytes()))
-            .<ShardCache, KeyOrdinals>removalListener(
-                (_, ordinals, _) -> Objects.requireNonNull(ordinals).close())
-            .build(_ -> new KeyOrdinals(availableOrdinalBytes));
+                (_, ordinals) -> Ints.saturatedCast(ordinals.getSizeBytes()))
+            .evictionListener((_, ordinals, _) -> Objects.requireNonNull(ordinals).release())
+            .build();
+    node.meterRegistry()
+        .gauge(
+            "loglake.cache.key.ordinals.bytes",
+            keyOrdinals.asMap().values(),
+            all -> all.stream().mapToLong(KeyOrdinals::getSizeBytes).sum());
+    node.meterRegistry().gauge("loglake.cache.heap.bytes", this, SegmentCache::getHeapBytes);
     // A shard has one round at a time, which mostly waits for the loader.
     maintenanceThreads =
         Executors.newCachedThreadPool(BackgroundThreads.createFactory("cache-maintenance-"));
     scheduler =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("cache-scheduler").factory());
+  }
+
+  /** Runs {@link #startMaintenance} every second from now on. */
+  public void scheduleMaintenance() {
     var _ =
         scheduler.scheduleWithFixedDelay(
             BackgroundThreads.reportFailures(this::startMaintenance),
@@ -139,6 +182,11 @@ public final class SegmentCache implements AutoCloseable {
     return table;
   }
 
+  /** Notes that no query can read a snapshot before {@code snapshotId} any more. */
+  public void setFirstRetainedSnapshotId(long snapshotId) {
+    firstRetainedSnapshotId = snapshotId;
+  }
+
   /** Receives commits in order. Does not block. */
   public void applyChange(TableChange change) {
     TableCache table = tables.get(change.tableId());
@@ -151,7 +199,7 @@ public final class SegmentCache implements AutoCloseable {
       case DROP -> {
         table.ownedShards = Set.of();
         table.standbyShards = Set.of();
-        table.shards.values().forEach(shard -> shard.lastQueryMillis = 0);
+        table.shards.values().forEach(shard -> shard.setLastQueryMillis(0));
       }
       default -> {}
     }
@@ -166,19 +214,29 @@ public final class SegmentCache implements AutoCloseable {
     standby.forEach(table::getShard);
   }
 
-  /** Starts a round of background work, as happens every second, and returns its completion. */
+  /** Divides the rate at which standby shards are copied to disk by {@code factor}. */
+  public void setBackgroundSlowdown(int factor) {
+    backgroundSlowdown = factor;
+  }
+
+  /**
+   * Starts a round of background work, and returns its completion. A shard whose previous round
+   * still runs is skipped.
+   */
   public synchronized CompletableFuture<Void> startMaintenance() {
     boolean isHousekeepingDue = roundCount++ % ROUNDS_PER_HOUSEKEEPING == 0;
     List<CompletableFuture<Void>> rounds = new ArrayList<>();
     if (isHousekeepingDue) {
       boolean isWarm = isWarm();
       standbyRowBudget.updateAndGet(
-          budget -> Math.min(0, budget) + (isWarm ? standbyRowsPerHousekeeping : 0));
+          budget ->
+              Math.min(0, budget) + (isWarm ? standbyRowsPerHousekeeping / backgroundSlowdown : 0));
     }
     for (TableCache table : tables.values()) {
       table.expireCompactions();
+      table.columnUsage.updateRareColumns(clock.millis());
       for (ShardCache shard : table.shards.values()) {
-        if (shard.isUnderMaintenance.compareAndSet(false, true)) {
+        if (shard.tryStartMaintenance()) {
           rounds.add(
               CompletableFuture.runAsync(
                   () -> maintainShard(shard, isHousekeepingDue), maintenanceThreads));
@@ -189,13 +247,29 @@ public final class SegmentCache implements AutoCloseable {
       dropUnusedTables();
       blocks.decayScores(MAINTENANCE_INTERVAL.multipliedBy(ROUNDS_PER_HOUSEKEEPING));
       blocks.resizeTiers();
+      blocks.planTiers();
       rounds.add(
           CompletableFuture.runAsync(
               () -> checkpointer.runRound(tables.values(), blocks, isWarm()), maintenanceThreads));
+      rounds.add(
+          CompletableFuture.runAsync(
+              () -> tables.values().forEach(TableCache::replaceStaleDictionaries),
+              maintenanceThreads));
       readers.updateWeights();
-      loader.rowMappings.cleanUp();
+
       keySegments.dropExpiredSegments();
+      valueSegments.dropExpiredSegments();
       keyOrdinals.asMap().replaceAll((_, ordinals) -> ordinals);
+    }
+    if (Math.abs(clock.millis() - lastErasureMillis) >= erasureIntervalMillis) {
+      lastErasureMillis = clock.millis();
+      rounds.add(
+          CompletableFuture.runAsync(
+              () ->
+                  tables
+                      .values()
+                      .forEach(table -> table.eraseDeletedValues(firstRetainedSnapshotId)),
+              maintenanceThreads));
     }
     return CompletableFuture.allOf(rounds.toArray(CompletableFuture[]::new));
   }
@@ -207,7 +281,7 @@ public final class SegmentCache implements AutoCloseable {
             table -> {
               List<Column> columns = table.columnUsage.getColumnsInUse(clock.millis());
               return table.ownedShards.stream()
-                  .allMatch(shard -> table.getShard(shard).warmColumns.containsAll(columns));
+                  .allMatch(shard -> table.getShard(shard).getWarmColumns().containsAll(columns));
             });
   }
 
@@ -255,9 +329,9 @@ public final class SegmentCache implements AutoCloseable {
                     .summaryStatistics()));
   }
 
-  /** Returns the total time that loads and disk reads for scans have taken. */
+  /** Returns the total time that scans have spent on getting evicted blocks back. */
   public long getMissNanos() {
-    return loader.missNanos.sum();
+    return loader.getMissNanos().sum();
   }
 
   /** Has the blocks of {@code shard} evicted last until the returned action runs. */
@@ -266,13 +340,24 @@ public final class SegmentCache implements AutoCloseable {
     if (table == null) {
       return () -> {};
     }
-    AtomicInteger retentionCount = table.getShard(shard).retentionCount;
+    AtomicInteger retentionCount = table.getShard(shard).getRetentionCount();
     retentionCount.incrementAndGet();
     blocks.addSharedScans(1);
     return () -> {
       retentionCount.decrementAndGet();
       blocks.addSharedScans(-1);
     };
+  }
+
+  /** Returns the heap that loads and the cache's on-heap structures use now. */
+  public long getHeapBytes() {
+    return loader.getMemory().getReservedBytes()
+        + dictionaryBudget.getHeapBytes()
+        + readers.getSizeBytes();
+  }
+
+  public static long getWeight(Cache<?, ?> cache) {
+    return cache.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }
 
   public long getMemoryBytes() {
@@ -284,14 +369,18 @@ public final class SegmentCache implements AutoCloseable {
     scheduler.shutdownNow();
     maintenanceThreads.shutdownNow();
     loader.close();
+    diskWriter.close();
     checkpointer.finishRounds(tables.values());
+    tables.values().forEach(TableCache::closeDictionaries);
     blocks.close();
   }
 
   private void dropUnusedTables() {
     tables.forEach(
         (tableId, table) -> {
-          if (table.shards.isEmpty()
+          // A scan that has just started may not have opened its shard yet.
+          if (clock.millis() - table.lastLeaseMillis > NEW_SHARD_MILLIS
+              && table.shards.isEmpty()
               && table.columnUsage.getColumnsInUse(clock.millis()).isEmpty()) {
             tables.remove(tableId);
             table.closeDictionaries();
@@ -300,24 +389,24 @@ public final class SegmentCache implements AutoCloseable {
   }
 
   private void maintainShard(ShardCache shard, boolean isHousekeepingDue) {
-    TableCache table = shard.table;
-    long idleMillis = clock.millis() - shard.lastQueryMillis;
+    TableCache table = shard.getTable();
+    long idleMillis = clock.millis() - shard.getLastQueryMillis();
     try {
-      if (table.ownedShards.contains(shard.shard) || shard.hasRecentQuery()) {
+      if (table.ownedShards.contains(shard.getShard()) || shard.hasRecentQuery()) {
         if (idleMillis < IDLE_SHARD_MILLIS
             || !table.columnUsage.getColumnsInUse(clock.millis()).isEmpty()) {
           new ShardMaintenance(shard).maintainActiveShard();
         }
-      } else if (table.standbyShards.contains(shard.shard)) {
-        shard.warmColumns = List.of();
+      } else if (table.standbyShards.contains(shard.getShard())) {
+        shard.setWarmColumns(List.of());
         if (!isHousekeepingDue) {
           return;
         }
         new ShardMaintenance(shard).maintainStandbyShard();
       } else {
-        shard.warmColumns = List.of();
+        shard.setWarmColumns(List.of());
         if (idleMillis > IDLE_SHARD_MILLIS
-            && clock.millis() - shard.creationMillis > NEW_SHARD_MILLIS) {
+            && clock.millis() - shard.getCreationMillis() > NEW_SHARD_MILLIS) {
           table.dropShard(shard);
         }
       }
@@ -325,10 +414,10 @@ public final class SegmentCache implements AutoCloseable {
     } catch (RuntimeException exception) {
       LOGGER.info(
           "Cache maintenance failed and will be retried: shard={}, cause={}",
-          shard.shard,
+          shard.getShard(),
           exception.toString());
     } finally {
-      shard.isUnderMaintenance.set(false);
+      shard.finishMaintenance();
     }
   }
 
@@ -339,12 +428,12 @@ public final class SegmentCache implements AutoCloseable {
     }
     for (Shard shard : table.ownedShards) {
       for (FileSet set : table.getShard(shard).addFiles(files)) {
-        for (Segment segment : set.segments) {
+        for (Segment segment : set.getSegments()) {
           var _ =
               loader
                   .requestLoad(
                       segment,
-                      Segment.Structure.RUNS,
+                      BlockKey.Structure.RUNS,
                       columns,
                       ObjectStore.ReadPriority.SCAN,
                       ShardMaintenance.OWNED_SCORE)
@@ -356,7 +445,7 @@ public final class SegmentCache implements AutoCloseable {
 
   private static BlockCache.Limits computeLimits(NodeContext node) {
     long configuredBytes = node.settings().get(CacheSettings.MEMORY_SIZE);
-    long memoryBytes = configuredBytes > 0 ? configuredBytes : node.offHeapBytes() / 5 * 4;
+    long memoryBytes = configuredBytes > 0 ? configuredBytes : node.offHeapBytes() / 100 * 85;
     Optional<Long> diskBytes = node.settings().get(CacheSettings.DISK_SIZE);
     return new BlockCache.Limits(
         memoryBytes,

@@ -1,30 +1,48 @@
 package io.loglake.cache;
 
-import io.loglake.cache.Segment.Structure;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.loglake.cache.block.Block;
+import io.loglake.cache.block.BlockGroup;
+import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.block.BlockKey.Structure;
 import io.loglake.cache.column.CachedColumn;
+import io.loglake.cache.column.RowExtents;
 import io.loglake.cache.column.RowMapping;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.column.VectorParts;
+import io.loglake.cache.derived.DerivedColumn;
+import io.loglake.cache.derived.DerivedColumns;
+import io.loglake.cache.segment.IndexCosts;
+import io.loglake.cache.segment.Segment;
+import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.cache.shard.ShardMaintenance;
+import io.loglake.cache.source.PageDecoder;
+import io.loglake.cache.source.SourceRows;
+import io.loglake.cache.source.StreamedColumn;
+import io.loglake.cache.source.WideColumns;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
+import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,32 +59,62 @@ public final class SegmentReader implements AutoCloseable {
   /** The text past which a file's page ends. */
   private static final long PAGE_TEXT_BYTES = 1 << 20;
 
-  private final Segment segment;
-  private final TableCache table;
-  private final ReadContext context;
-  private final Consumer<Object> missListener;
-  private final List<Column> expectedColumns;
-  private final Map<Object, Block> blocks = new HashMap<>();
-  private @Nullable Runs runs;
+  /**
+   * The score of a request by a scan with a rare column. Blocks that only such scans read rank
+   * below those of other scans.
+   */
+  public static final float RARE_BLOCK_SCORE = 1e-4f;
+
+  /** The elapsed time of a disk read includes evictions, which shared scans would not save. */
+  private static final int DISK_READ_DISCOUNT = 2;
 
   /**
-   * A miss also loads the {@code expectedColumns}, in the same requests, and passes the block name
+   * Segments below this part of the target size are replaced too soon to have a request history.
+   */
+  private static final int MAX_ALWAYS_INDEXED_DIVISOR = 20;
+
+  /** The scan that builds an index may have been preempted for long. */
+  private static final long INDEX_WAIT_MILLIS = 1000;
+
+  private static final int DERIVED_BATCH_ROWS = 4096;
+
+  private final Segment segment;
+  private final TableCache table;
+  private final TableCodecs.Generation codecs;
+  private final ReadContext context;
+  private final Consumer<BlockKey> missListener;
+  private final List<Column> expectedColumns;
+  private final Map<BlockKey, Block> blocks = new HashMap<>();
+
+  /** Weak, because a scan may keep many readers open, and a stream's pages can be read again. */
+  private final Map<Column, WeakReference<CachedColumn>> streams = new HashMap<>();
+
+  private @Nullable Runs runs;
+  private boolean hasRareColumn;
+
+  /** The CPU time of the builds so far, which a build that encloses them does not count again. */
+  private long buildNanos;
+
+  /**
+   * A miss also loads the {@code expectedColumns}, in the same requests, and passes the block key
    * to {@code missListener}.
    */
-  SegmentReader(
+  public SegmentReader(
       Segment segment,
       List<Column> expectedColumns,
       ReadContext context,
-      Consumer<Object> missListener) {
+      Consumer<BlockKey> missListener) {
     this.missListener = missListener;
     this.segment = segment;
     this.expectedColumns = expectedColumns;
     this.context = context;
-    table = segment.table;
+    table = segment.getTable();
+    expectedColumns.forEach(this::recordColumn);
+    codecs = context.getDictionaries().getCodecs();
   }
 
   public int getFileCount() {
-    return segment.partIndex == 0 ? segment.files.size() : 0;
+    return segment.getPartIndex() == 0 ? segment.getFiles().size() : 0;
   }
 
   /** Returns a range that contains the time of every row, without loading anything. */
@@ -87,17 +135,31 @@ public final class SegmentReader implements AutoCloseable {
 
   public CachedColumn getKeys() {
     TableSchema schema = table.getSchema();
-    return table
+    return codecs
         .getCodec(schema.getColumn(schema.bucketFieldId()))
-        .openRunValues(getBlock(Structure.KEYS, null));
+        .openRunValues(getBlock(Structure.KEYS, null), getRuns());
   }
 
   public CachedColumn getColumn(Column column) {
-    Object name = segment.getBlockName(column);
-    if (name instanceof Structure structure) {
+    recordColumn(column);
+    BlockKey blockKey = segment.getBlockKey(column, codecs);
+    if (blockKey instanceof Structure structure) {
       return structure == Structure.TIMES ? getTimes() : getKeys();
     }
-    return table.getCodec(column).openColumn(getBlock(name, column), getRuns()::getStart);
+    return !column.type().isLongBacked()
+            && !isCached(column)
+            && WideColumns.shouldStream(segment, column, codecs.getCodec(column), context)
+        ? streamColumn(column)
+        : loadColumn(column);
+  }
+
+  private CachedColumn loadColumn(Column column) {
+    BlockKey blockKey = codecs.getCodec(column);
+    Block block =
+        canDerive(column)
+            ? getDerivedBlock(blockKey, () -> deriveBlock(column))
+            : getBlock(blockKey, column);
+    return codecs.getCodec(column).openColumn(block, getRuns());
   }
 
   /** Divides {@code ranges}, in order, into parts whose text in {@code columns} fits one batch. */
@@ -118,42 +180,92 @@ public final class SegmentReader implements AutoCloseable {
 
   /** Returns whether {@code column} can be read without a remote request. */
   public boolean isCached(Column column) {
-    Object name = segment.getBlockName(column);
-    return blocks.containsKey(name) || segment.blocks.contains(name);
+    BlockKey blockKey = segment.getBlockKey(column, codecs);
+    return blocks.containsKey(blockKey) || segment.getBlocks().contains(blockKey);
   }
 
   /** Returns whether a few rows of {@code column} cost less from its block than from pages. */
   public boolean isQuickToRead(Column column) {
-    Object name = segment.getBlockName(column);
-    return blocks.containsKey(name) || segment.blocks.isQuickToRead(name);
+    BlockKey blockKey = segment.getBlockKey(column, codecs);
+    return blocks.containsKey(blockKey) || segment.getBlocks().isQuickToRead(blockKey);
   }
 
-  /** Returns the block {@code name}, which {@code builder} computes from this segment alone. */
-  public Block getDerivedBlock(Object name, Supplier<Block> builder) {
-    Block block = findBlock(name);
-    if (block == null) {
-      block = builder.get();
-      blocks.put(name, block);
-      table.blocks.insertBlock(segment.blocks, name, block, DERIVED_BLOCK_SCORE);
+  /** Returns the block {@code blockKey}, which {@code builder} computes from this segment alone. */
+  public Block getDerivedBlock(BlockKey blockKey, Supplier<Block> builder) {
+    Block block = findBlock(blockKey);
+    if (block != null) {
+      return block;
     }
+    if (hasRareColumn || context.getPriority() != ReadPriority.SCAN) {
+      return buildBlock(blockKey, builder);
+    }
+    // Scans that wait for one load would otherwise all build the same index from it.
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    CompletableFuture<Boolean> running = segment.getIndexBuilds().putIfAbsent(blockKey, completion);
+    try {
+      if (running != null) {
+        context.await(
+            running.copy().completeOnTimeout(false, INDEX_WAIT_MILLIS, TimeUnit.MILLISECONDS));
+        block = findBlock(blockKey);
+      }
+      return block != null ? block : buildBlock(blockKey, builder);
+    } finally {
+      segment.getIndexBuilds().remove(blockKey, completion);
+      completion.complete(true);
+    }
+  }
+
+  private Block buildBlock(BlockKey blockKey, Supplier<Block> builder) {
+    BlockKey qualifiedKey = codecs.qualifyKey(blockKey);
+    boolean isRebuild = segment.getBlocks().wasEvicted(qualifiedKey);
+    long startNanos = IndexCosts.getThreadCpuNanos() - buildNanos;
+    Block block =
+        table.getIndexCosts().measureBuild(qualifiedKey, segment.getEstimatedRowCount(), builder);
+    long cpuNanos = IndexCosts.getThreadCpuNanos() - buildNanos - startNanos;
+    buildNanos += cpuNanos;
+    blocks.put(blockKey, block);
+
+    if (!hasRareColumn) {
+      context.recordIndexBuild(cpuNanos);
+      table.loader.getMissNanos().add(isRebuild ? cpuNanos : 0);
+    }
+    table.blocks.insertBlock(
+        segment.getBlocks(),
+        qualifiedKey,
+        block,
+        hasRareColumn ? RARE_BLOCK_SCORE : DERIVED_BLOCK_SCORE);
     return block;
   }
 
   /**
-   * Returns false if the index {@code name} is not cached, and would be evicted before its build is
-   * amortized.
+   * Returns false if the index {@code blockKey} is not cached, and would be evicted before its
+   * build is amortized.
    */
-  public boolean isIndexWorthBuilding(Object name) {
-    return blocks.containsKey(name) || table.blocks.isWorthBuilding(segment.blocks, name);
+  public boolean isIndexWorthBuilding(BlockKey blockKey) {
+    return blocks.containsKey(blockKey)
+        || segment.getEstimatedRowCount() < table.segmentRows / MAX_ALWAYS_INDEXED_DIVISOR
+        || table.blocks.isWorthBuilding(segment.getBlocks(), codecs.qualifyKey(blockKey));
   }
 
-  /** Returns the block {@code name} if it is cached. */
-  public @Nullable Block findBlock(Object name) {
-    Block block = blocks.get(name);
+  /** Returns whether the segment will be merged with the next file that a writer commits. */
+  public boolean isShortLived() {
+    return segment.getFiles().getFirst().level() == 0
+        && segment.getEstimatedRowCount()
+            <= Math.min(ShardMaintenance.MIN_SEGMENT_ROWS, table.segmentRows / 4);
+  }
+
+  /** Returns whether the block {@code blockKey} is cached, without counting a request. */
+  public boolean hasBlock(BlockKey blockKey) {
+    return segment.getBlocks().contains(codecs.qualifyKey(blockKey));
+  }
+
+  /** Returns the block {@code blockKey} if it is cached. */
+  public @Nullable Block findBlock(BlockKey blockKey) {
+    Block block = blocks.get(blockKey);
     if (block == null) {
-      block = tryAcquire(name);
+      block = tryAcquire(codecs.qualifyKey(blockKey));
       if (block != null) {
-        blocks.put(name, block);
+        blocks.put(blockKey, block);
         context.recordHit();
       }
     }
@@ -169,21 +281,27 @@ public final class SegmentReader implements AutoCloseable {
     int[] sortedRows = sourceRows.clone();
     Arrays.sort(sortedRows);
     Arrays.setAll(sourceRows, position -> Arrays.binarySearch(sortedRows, sourceRows[position]));
+    PageDecoder decoder = new PageDecoder(table.derivedColumns, columns);
     CompletableFuture<List<FetchedRows>> request =
         SourceRows.fetchRows(
             segment,
-            columns,
+            decoder.getStoredColumns(),
             SourceRows.selectFileRows(getOrigin().fileRows(), sortedRows),
             context.getPriority());
     return () -> {
       List<FetchedRows> parts = context.await(request);
       context.recordMiss(parts.stream().mapToLong(FetchedRows::getFetchedBytes).sum());
-      return IntStream.range(0, columns.size())
-          .mapToObj(
-              index ->
+      return columns.stream()
+          .map(
+              column ->
                   VectorParts.gather(
-                      columns.get(index).type(),
-                      parts.stream().map(part -> part.decodeColumn(index)).toList(),
+                      column.type(),
+                      parts.stream()
+                          .map(
+                              part ->
+                                  Iterables.getOnlyElement(
+                                      decoder.decodePages(List.of(part), column)))
+                          .toList(),
                       sourceRows))
           .toList();
     };
@@ -195,7 +313,7 @@ public final class SegmentReader implements AutoCloseable {
    * are.
    */
   public long estimateWideTextBytes(RowRanges ranges) {
-    if (segment.files.stream().noneMatch(FileSet::mayHaveWideRun)) {
+    if (segment.getFiles().stream().noneMatch(FileSet::mayHaveWideRun)) {
       return 0;
     }
     List<List<RowRange>> fileRows =
@@ -203,7 +321,7 @@ public final class SegmentReader implements AutoCloseable {
             getOrigin().fileRows(), IntStream.of(readSourceRows(ranges)).sorted().toArray());
     long sizeBytes = 0;
     for (int index = 0; index < fileRows.size(); index++) {
-      DataFile file = segment.files.get(index);
+      DataFile file = segment.getFiles().get(index);
       if (FileSet.mayHaveWideRun(file)) {
         List<RowRange> pages = context.await(SourceRows.findPages(segment, file));
         int[] rowCounts = SourceRows.countRowsByPage(fileRows.get(index), pages);
@@ -217,7 +335,7 @@ public final class SegmentReader implements AutoCloseable {
 
   /** Returns the mean decoded bytes a row of the widest column in any file of the segment. */
   public int getWidestColumnBytes() {
-    return segment.files.stream().mapToInt(DataFile::widestColumnBytes).max().orElse(0);
+    return segment.getFiles().stream().mapToInt(DataFile::widestColumnBytes).max().orElse(0);
   }
 
   @Override
@@ -228,46 +346,108 @@ public final class SegmentReader implements AutoCloseable {
   }
 
   /** Acquires the structure and {@code columns}, so that reading them never waits. */
-  void acquireBlocks(List<Column> columns) {
-    for (Structure name : Structure.values()) {
-      getBlock(name, null);
+  public void acquireBlocks(List<Column> columns) {
+    for (Structure blockKey : Structure.values()) {
+      getBlock(blockKey, null);
     }
     columns.forEach(this::getColumn);
   }
 
-  int[] readSourceRows(RowRanges ranges) {
-    return RowMapping.readPositions(getBlock(Structure.SOURCE_ROWS, null), ranges);
+  public int[] readSourceRows(RowRanges ranges) {
+    return getSourceRows().readPositions(getRuns(), ranges);
   }
 
-  Segment.Origin getOrigin() {
+  public RowExtents getSourceRows() {
+    return new RowExtents(getBlock(Structure.SOURCE_ROWS, null));
+  }
+
+  public Segment.Origin getOrigin() {
     getRuns();
-    return Objects.requireNonNull(segment.origin);
+    return Objects.requireNonNull(segment.getOrigin());
   }
 
-  private @Nullable Block tryAcquire(Object name) {
-    if (segment.blocks.isInMemory(name) || context.getPriority() != ReadPriority.SCAN) {
-      return table.blocks.tryAcquire(segment.blocks, name);
+  BlockGroup getBlockGroup() {
+    return segment.getBlocks();
+  }
+
+  private CachedColumn streamColumn(Column column) {
+    CachedColumn stream = streams.containsKey(column) ? streams.get(column).get() : null;
+    if (stream == null) {
+      stream =
+          new StreamedColumn(
+              segment,
+              this,
+              context,
+              new PageDecoder(table.derivedColumns, List.of(column)),
+              column,
+              () -> loadColumn(column));
+      streams.put(column, new WeakReference<>(stream));
+    }
+    return stream;
+  }
+
+  /** Returns whether {@code column} is derived from columns that are all cached. */
+  private boolean canDerive(Column column) {
+    return DerivedColumns.isDerived(column)
+        && table.derivedColumns.getState(column).getInputs().stream().allMatch(this::isCached);
+  }
+
+  private Block deriveBlock(Column column) {
+    DerivedColumn derived = table.derivedColumns.getState(column);
+    List<CachedColumn> inputs = derived.getInputs().stream().map(this::getColumn).toList();
+    List<Batch> batches =
+        Lists.transform(
+            getRuns().splitRows(DERIVED_BATCH_ROWS),
+            rows ->
+                new Batch(
+                    inputs.stream().map(input -> input.readValues(rows)).toList(),
+                    rows.getRowCount()));
+    return codecs
+        .getCodec(column)
+        .encodeColumn(
+            derived.computeValues(batches),
+            getRuns().getRowCount(),
+            RowMapping.createIdentity(getRuns()));
+  }
+
+  private void recordColumn(Column column) {
+    hasRareColumn |=
+        (context.isCostly() || table.isRareColumn(column))
+            && context.getPriority() == ReadPriority.SCAN;
+  }
+
+  private @Nullable Block tryAcquire(BlockKey blockKey) {
+    if (hasRareColumn) {
+      return table.blocks.tryAcquire(segment.getBlocks(), blockKey, RARE_BLOCK_SCORE);
+    }
+    if (segment.getBlocks().isInMemory(blockKey)
+        || !segment.getBlocks().isReused(blockKey)
+        || context.getPriority() != ReadPriority.SCAN) {
+      return table.blocks.tryAcquire(segment.getBlocks(), blockKey);
     }
     long startNanos = System.nanoTime();
-    Block block = table.blocks.tryAcquire(segment.blocks, name);
+    Block block = table.blocks.tryAcquire(segment.getBlocks(), blockKey);
     if (block != null) {
-      table.loader.missNanos.add(System.nanoTime() - startNanos);
+      table.loader.getMissNanos().add((System.nanoTime() - startNanos) / DISK_READ_DISCOUNT);
     }
     return block;
   }
 
-  private Block getBlock(Object name, @Nullable Column column) {
-    Block block = findBlock(name);
+  private Block getBlock(BlockKey blockKey, @Nullable Column column) {
+    Block block = findBlock(blockKey);
     if (block == null) {
       List<Column> columns =
           Stream.concat(
                   Stream.ofNullable(column),
-                  expectedColumns.stream()
-                      .filter(expected -> !blocks.containsKey(expected.fieldId())))
+                  segment.selectLoadedColumns(expectedColumns, blockKey).stream()
+                      .filter(
+                          expected -> !blocks.containsKey(segment.getBlockKey(expected, codecs))))
               .toList();
       CompletableFuture<SegmentLoader.Result> request =
-          table.loader.requestLoad(segment, name, columns, context.getPriority(), 1);
-      missListener.accept(name);
+          hasRareColumn
+              ? table.loader.loadRareColumns(segment, blockKey, columns)
+              : table.loader.requestLoad(segment, blockKey, columns, context.getPriority(), 1);
+      missListener.accept(blockKey);
       SegmentLoader.Result result;
       try {
         result = context.await(request.copy());
@@ -278,13 +458,13 @@ public final class SegmentReader implements AutoCloseable {
       result
           .blocks()
           .forEach(
-              (loadedName, loaded) -> {
-                if (blocks.putIfAbsent(loadedName, loaded) != null) {
+              (loadedKey, loaded) -> {
+                if (blocks.putIfAbsent(loadedKey, loaded) != null) {
                   loaded.release();
                 }
               });
       context.recordMiss(result.fetchedBytes());
-      block = Objects.requireNonNull(blocks.get(name));
+      block = Objects.requireNonNull(blocks.get(blockKey));
     }
     return block;
   }

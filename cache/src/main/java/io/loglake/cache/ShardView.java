@@ -1,6 +1,14 @@
 package io.loglake.cache;
 
+import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.segment.Segment;
+import io.loglake.cache.shard.FileSet;
+import io.loglake.cache.shard.ShardCache;
+import io.loglake.cache.shard.ValueSegments;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import java.util.ArrayList;
@@ -8,6 +16,8 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Segments that hold exactly the rows of one shard at one snapshot.
@@ -20,18 +30,78 @@ public final class ShardView {
 
   private static final int MAX_READ_AHEAD_COUNT = 16;
 
-  final List<FileSet> fileSets;
+  private final List<FileSet> fileSets;
   private final List<Segment> segments;
   private final ShardCache shard;
   private final boolean hasReplacedFiles;
-  volatile long lastUseMillis;
+  private final int shardFileCount;
+  private volatile long lastUseMillis;
 
-  ShardView(ShardCache shard, List<FileSet> fileSets, boolean hasReplacedFiles) {
+  public ShardView(ShardCache shard, List<FileSet> fileSets, boolean hasReplacedFiles) {
+    this(
+        shard,
+        fileSets.stream()
+            .sorted(Comparator.comparingLong(FileSet::getMaxTimeMillis).reversed())
+            .toList(),
+        hasReplacedFiles,
+        countFiles(fileSets));
+  }
+
+  private ShardView(
+      ShardCache shard, List<FileSet> sortedSets, boolean hasReplacedFiles, int shardFileCount) {
     this.shard = shard;
-    this.fileSets =
-        fileSets.stream().sorted(Comparator.comparingLong(set -> -set.maxTimeMillis)).toList();
+    fileSets = sortedSets;
     this.hasReplacedFiles = hasReplacedFiles;
-    segments = this.fileSets.stream().flatMap(set -> set.segments.stream()).toList();
+    this.shardFileCount = shardFileCount;
+    segments = new ArrayList<>(sortedSets.size());
+    sortedSets.forEach(set -> segments.addAll(set.getSegments()));
+  }
+
+  /** Returns a view without the file sets that end before {@code times}. */
+  public ShardView omitOlderSets(TimeRange times) {
+    List<FileSet> sets = getFileSetsSince(times.minMillis());
+    return sets.size() == fileSets.size()
+        ? this
+        : new ShardView(shard, sets, hasReplacedFiles, shardFileCount);
+  }
+
+  /** Returns the number of files that {@link #omitOlderSets} has left out. */
+  public int countOmittedFiles() {
+    return shardFileCount - countFiles(fileSets);
+  }
+
+  /** Returns the sets that may have rows at or after {@code startMillis}, newest first. */
+  public List<FileSet> getFileSetsSince(long startMillis) {
+    int count = 0;
+    while (count < fileSets.size() && fileSets.get(count).getMaxTimeMillis() >= startMillis) {
+      count++;
+    }
+    return fileSets.subList(0, count);
+  }
+
+  /** Notes that a scan, not a lookup, reads {@code times}. Prefetch goes no further back. */
+  public void recordScan(TimeRange times) {
+    shard.recordScan(times);
+  }
+
+  private static int countFiles(List<FileSet> sets) {
+    int fileCount = 0;
+    for (FileSet set : sets) {
+      fileCount += set.getFiles().size();
+    }
+    return fileCount;
+  }
+
+  public List<FileSet> getFileSets() {
+    return fileSets;
+  }
+
+  public long getLastUseMillis() {
+    return lastUseMillis;
+  }
+
+  public void setLastUseMillis(long lastUseMillis) {
+    this.lastUseMillis = lastUseMillis;
   }
 
   /**
@@ -40,11 +110,6 @@ public final class ShardView {
    */
   public boolean hasReplacedFiles() {
     return hasReplacedFiles;
-  }
-
-  /** Makes later views of this shard read their snapshot's own files, after a read has failed. */
-  public void stopUsingReplacedFiles() {
-    shard.stopUsingReplacedFiles();
   }
 
   /**
@@ -65,11 +130,61 @@ public final class ShardView {
     List<Segment> selected = new ArrayList<>();
     for (FileSet set : fileSets) {
       selected.addAll(
-          set.segments.stream().anyMatch(segment -> segment.getTimes().overlaps(times))
-              ? shard.table.keySegments.findSegments(set, keys, columns)
-              : set.segments);
+          set.getSegments().stream().anyMatch(segment -> segment.getTimes().overlaps(times))
+              ? shard.getTable().keySegments.findSegments(set, keys, columns, context)
+              : set.getSegments());
     }
     return openReaders(selected, columns, times, context);
+  }
+
+  /**
+   * Searches the files of the segments that overlap {@code times} and are not cached, for the first
+   * of {@code requests} that they support.
+   */
+  public ValueSegments.Result searchFiles(
+      List<ValueSegments.Request> requests, TimeRange times, ValueSegments.Scan scan) {
+    ValueSegments.Result result = new ValueSegments.Result();
+    for (ValueSegments.Request request : requests) {
+      List<FileSet> uncached = new ArrayList<>();
+      for (FileSet set : fileSets) {
+        if (!set.isFresh() && needsLoad(set, request, times, scan.context())) {
+          uncached.add(set);
+        }
+      }
+      if (!uncached.isEmpty()) {
+        shard.getTable().valueSegments.searchSets(uncached, request, scan, result);
+      }
+    }
+    return result;
+  }
+
+  private static boolean needsLoad(
+      FileSet set, ValueSegments.Request request, TimeRange times, ReadContext context) {
+    for (Segment segment : set.getSegments()) {
+      if (segment.getTimes().overlaps(times)) {
+        try (SegmentReader reader = new SegmentReader(segment, List.of(), context, _ -> {})) {
+          if (!request.isCached().test(reader)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns readers that have at least the rows that {@link #searchFiles} has found. */
+  public List<SegmentReader> openMatchReaders(
+      ValueSegments.Result matches,
+      List<Column> expectedColumns,
+      TimeRange times,
+      ReadContext context) {
+    return openReaders(
+        matches.isEmpty()
+            ? segments
+            : fileSets.stream().flatMap(set -> matches.getSegments(set).stream()).toList(),
+        expectedColumns,
+        times,
+        context);
   }
 
   private static List<SegmentReader> openReaders(
@@ -83,11 +198,11 @@ public final class ShardView {
               segment,
               expectedColumns,
               context,
-              name ->
+              blockKey ->
                   readAhead(
                       selected.subList(next, selected.size()),
                       requested,
-                      name,
+                      blockKey,
                       expectedColumns,
                       times,
                       context)));
@@ -96,46 +211,59 @@ public final class ShardView {
   }
 
   /**
-   * Starts to load the next segments that also lack the block {@code name}, each once. Without
+   * Starts to load the next segments that also lack the block {@code blockKey}, each once. Without
    * {@code columns}, a scan is likely to stop early.
    */
   private static void readAhead(
       List<Segment> later,
       Set<Segment> requested,
-      Object name,
+      BlockKey blockKey,
       List<Column> columns,
       TimeRange times,
       ReadContext context) {
     long rowCount = 0;
     int segmentCount = 0;
     for (Segment segment : later) {
-      if (rowCount >= READ_AHEAD_SEGMENTS * (long) segment.table.segmentRows
+      if (rowCount >= READ_AHEAD_SEGMENTS * (long) segment.getTable().segmentRows
           || segmentCount == MAX_READ_AHEAD_COUNT) {
         return;
       }
       if (segment.getTimes().overlaps(times)
-          && !segment.blocks.contains(name)
-          && (segment.keys != null || !columns.isEmpty())) {
+          && !segment.getBlocks().contains(blockKey)
+          && (segment.isPartial() || !columns.isEmpty())) {
         // In a full cache, blocks that are read ahead would be evicted before their use.
         boolean isKept =
-            segment.keys != null
-                || segment.table.blocks.isAwaitedBySharedScan(segment.blocks, name)
-                || segment.table.blocks.hasFreeMemory()
-                || segment.table.blocks.hasFreeDisk();
+            segment.isPartial()
+                || segment.getBlocks().isInSharedScan()
+                || segment.getTable().blocks.hasFreeMemory()
+                || segment.getTable().blocks.hasFreeDisk();
         if (isKept && requested.add(segment)) {
-          segment.table.loader.readAhead(
-              segment,
-              name instanceof Integer ? Segment.Structure.RUNS : name,
-              columns,
-              context.getPriority());
+          segment
+              .getTable()
+              .loader
+              .readAhead(
+                  segment,
+                  blockKey instanceof BlockKey.ColumnValues ? BlockKey.Structure.RUNS : blockKey,
+                  segment.selectLoadedColumns(columns, blockKey),
+                  context);
         }
-        rowCount += segment.estimatedRowCount;
+        rowCount += segment.getEstimatedRowCount();
         segmentCount++;
       }
     }
   }
 
-  public KeyOrdinals getKeyOrdinals() {
-    return shard.table.getKeyOrdinals(shard.shard);
+  /** Makes later views of this shard read their snapshot's own files, after a read has failed. */
+  public CompletableFuture<Void> stopUsingReplacedFiles(TableSnapshot snapshot) {
+    return shard.stopUsingReplacedFiles(this, snapshot);
+  }
+
+  /** Returns those files of the segments that match {@code predicate}. */
+  public List<DataFile> listFiles(Predicate<DataFile> predicate) {
+    return fileSets.stream().flatMap(set -> set.getFiles().stream()).filter(predicate).toList();
+  }
+
+  Shard getShard() {
+    return shard.getShard();
   }
 }

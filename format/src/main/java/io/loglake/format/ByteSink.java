@@ -7,6 +7,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A growable little-endian output buffer. */
 final class ByteSink extends OutputStream {
@@ -16,7 +17,7 @@ final class ByteSink extends OutputStream {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** Spare bytes after the content, so that codecs can access whole words at its end. */
-  static final int PADDING_BYTES = 16;
+  static final int PADDING_BYTES = 40;
 
   private byte[] bytes = new byte[256];
   private int size;
@@ -110,6 +111,11 @@ final class ByteSink extends OutputStream {
   void writeLengthPrefixed(byte[] value) {
     writeVarLong(value.length);
     write(value);
+  }
+
+  <T> void writeList(List<T> elements, Consumer<T> elementWriter) {
+    writeVarLong(elements.size());
+    elements.forEach(elementWriter);
   }
 
   byte[] toByteArray() {

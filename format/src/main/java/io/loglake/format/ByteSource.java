@@ -1,6 +1,9 @@
 package io.loglake.format;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * A little-endian input cursor. The array must end with {@link ByteSink#PADDING_BYTES} spare bytes.
@@ -53,6 +56,14 @@ final class ByteSource {
   long readZigZag() {
     long value = readVarLong();
     return (value >>> 1) ^ -(value & 1);
+  }
+
+  <T> List<T> readList(Function<ByteSource, T> elementReader) {
+    List<T> elements = new ArrayList<>();
+    for (int remaining = readVarInt(); remaining > 0; remaining--) {
+      elements.add(elementReader.apply(this));
+    }
+    return elements;
   }
 
   byte[] readLengthPrefixed() {

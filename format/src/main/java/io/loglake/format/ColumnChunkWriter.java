@@ -25,6 +25,7 @@ import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,28 @@ final class ColumnChunkWriter {
 
   DataPageHeader getPageHeader(int page) {
     return pageHeaders.get(page);
+  }
+
+  int getFieldId() {
+    return leaf.fieldId();
+  }
+
+  Statistics getStatistics() {
+    return bounds.getStatistics();
+  }
+
+  FetchedChunk getWrittenPage(int page, int rowCount) {
+    return new FetchedChunk(
+        leaf.maxDefinitionLevel(),
+        List.of(
+            new FetchedChunk.Page(
+                pages.get(page),
+                0,
+                getPageBytes(page),
+                IndexSegment.createPageTag(getPageHeader(page), rowCount),
+                rowCount,
+                List.of(new RowRange(0, rowCount)))),
+        dictionaryPageCount == 0 ? null : dictionary.getEntries());
   }
 
   int getPageBytes(int page) {

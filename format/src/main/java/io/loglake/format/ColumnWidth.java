@@ -29,6 +29,10 @@ final class ColumnWidth {
     }
   }
 
+  long getTotalBytes() {
+    return totalBytes;
+  }
+
   /** Returns the mean row size of the densest window, and at least that of the whole column. */
   int computeRowBytes() {
     return (int)

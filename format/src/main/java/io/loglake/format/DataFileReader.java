@@ -19,9 +19,12 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.parquet.format.Encoding;
 
 /**
@@ -36,6 +39,8 @@ public final class DataFileReader {
   private final FileDecoder decoder;
   private final RangeCache<IndexSegment> segments;
   private final RangeCache<BytesVector> dictionaries;
+  private final Map<EmbeddedFile, CompletableFuture<DataFileReader>> embeddedReaders =
+      new ConcurrentHashMap<>();
   private final AtomicLong sizeBytes = new AtomicLong();
 
   private DataFileReader(ObjectStore store, DataFile file, FileDirectory directory) {
@@ -62,18 +67,117 @@ public final class DataFileReader {
                         codec -> FileDirectory.read(file.path(), parts.getFirst(), codec))));
   }
 
+  FileDirectory getDirectory() {
+    return directory;
+  }
+
   public DataFile getFile() {
     return file;
   }
 
   /** Returns whether fetched bytes were corrupt, in which case no cache may keep them. */
   public boolean hasReadCorruptBytes() {
-    return decoder.hasFailed();
+    return decoder.hasFailed()
+        || (!embeddedReaders.isEmpty()
+            && streamEmbeddedReaders().anyMatch(DataFileReader::hasReadCorruptBytes));
   }
 
   /** Returns the heap that this reader retains. It grows as segments and dictionaries are read. */
   public long getSizeBytes() {
-    return sizeBytes.get();
+    return sizeBytes.get() + streamEmbeddedReaders().mapToLong(DataFileReader::getSizeBytes).sum();
+  }
+
+  private Stream<DataFileReader> streamEmbeddedReaders() {
+    return embeddedReaders.values().stream()
+        .filter(reader -> reader.state() == Future.State.SUCCESS)
+        .map(CompletableFuture::join);
+  }
+
+  public SecondaryIndexes getSecondaryIndexes() {
+    return directory.secondaryIndexes();
+  }
+
+  /** Returns the share of {@code buckets} in the pages of {@code columns}. */
+  public PageTotals estimatePages(List<Column> columns, BucketRange buckets) {
+    List<Integer> chunkIds = listChunkIds(columns);
+    long pageBytes = 0;
+    for (int id : chunkIds) {
+      FileDirectory.Chunk chunk = directory.chunks().get(id);
+      long endOffset =
+          id + 1 < directory.chunks().size()
+              ? directory.chunks().get(id + 1).offset()
+              : getSecondaryIndexes().chunksEndOffset();
+      // Without secondary indexes, the end of the last chunk is unknown.
+      pageBytes += Math.max(0, endOffset - chunk.offset() - chunk.dictionaryBytes());
+    }
+    double rowCount = 0;
+    for (FileDirectory.Segment segment : directory.segments()) {
+      int overlap =
+          Math.min(buckets.end(), segment.buckets().end())
+              - Math.max(buckets.start(), segment.buckets().start());
+      rowCount +=
+          Math.max(0.0, overlap)
+              / segment.buckets().getBucketCount()
+              * segment.rows().getRowCount();
+    }
+    double share = rowCount / file.rowCount();
+    long pageCount =
+        Math.max(
+            getSecondaryIndexes().pageCount(),
+            Math.ceilDiv(file.rowCount(), DataFileWriter.COMPACTED_PAGE_ROWS));
+    return new PageTotals(
+        Math.round(share * chunkIds.size() * pageCount), Math.round(share * pageBytes));
+  }
+
+  /** Returns what {@link #fetchRows} would read. */
+  CompletableFuture<PageTotals> measurePages(
+      List<Column> columns, List<RowRange> rows, ReadPriority priority) {
+    return rows.isEmpty()
+        ? CompletableFuture.completedFuture(PageTotals.ZERO)
+        : selectPages(rows, priority)
+            .thenApply(selection -> selection.measurePages(listChunkIds(columns)));
+  }
+
+  private CompletableFuture<PageSelection> selectPages(List<RowRange> rows, ReadPriority priority) {
+    int[] ends = rows.stream().mapToInt(RowRange::end).toArray();
+    return loadSegments(
+            segment -> {
+              int index = Arrays.binarySearch(ends, segment.rows().start());
+              return rows.subList(index < 0 ? ~index : index, ends.length).stream()
+                  .takeWhile(range -> range.start() < segment.rows().end())
+                  .anyMatch(segment.rows()::overlaps);
+            },
+            priority)
+        .thenApply(loaded -> new PageSelection(loaded, rows));
+  }
+
+  CompletableFuture<DataFileReader> openEmbeddedFile(EmbeddedFile embedded, ReadPriority priority) {
+    return embeddedReaders.compute(
+        embedded,
+        (_, reader) ->
+            reader == null || reader.isCompletedExceptionally()
+                ? embedded.openReader(store, file.path(), priority)
+                : reader);
+  }
+
+  /** Returns the rows of {@code buckets}. Reads at most the two index segments at their ends. */
+  CompletableFuture<RowRange> findBucketRows(BucketRange buckets, ReadPriority priority) {
+    return findFirstRow(buckets.start(), priority)
+        .thenCombine(findFirstRow(buckets.end(), priority), RowRange::new);
+  }
+
+  /** Returns the first row whose bucket is at least {@code bucket}, or the row count. */
+  private CompletableFuture<Integer> findFirstRow(int bucket, ReadPriority priority) {
+    for (FileDirectory.Segment segment : directory.segments()) {
+      if (segment.buckets().start() >= bucket) {
+        return CompletableFuture.completedFuture(segment.rows().start());
+      }
+      if (segment.buckets().end() > bucket) {
+        return loadSegments(segment::equals, priority)
+            .thenApply(loaded -> loaded.firstEntry().getValue().findFirstRow(bucket));
+      }
+    }
+    return CompletableFuture.completedFuture((int) file.rowCount());
   }
 
   /**
@@ -188,10 +292,9 @@ public final class DataFileReader {
       previousEnd = range.end();
     }
     List<Integer> chunkIds = listChunkIds(columns);
-    return loadSegments(segment -> rows.stream().anyMatch(segment.rows()::overlaps), priority)
+    return selectPages(rows, priority)
         .thenCompose(
-            loaded -> {
-              PageSelection selection = new PageSelection(loaded, rows);
+            selection -> {
               List<ByteRange> ranges =
                   chunkIds.stream().flatMap(id -> selection.getByteRanges(id).stream()).toList();
               List<Integer> dictionaryIds =
@@ -314,7 +417,9 @@ public final class DataFileReader {
                   TextCodec.decode(
                       Encoding.PLAIN,
                       page.body(),
-                      page.header().getDictionary_page_header().getNum_values());
+                      page.header().getDictionary_page_header().getNum_values(),
+                      null,
+                      codec);
               if (page.body().getPosition() != page.header().getUncompressed_page_size()) {
                 throw new IllegalStateException(
                     "Dictionary size differs from its header: header=" + page.header());

@@ -1,5 +1,6 @@
 package io.loglake.format;
 
+import com.google.common.collect.Lists;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
@@ -18,6 +19,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
@@ -41,8 +44,13 @@ public final class DataFileWriter {
 
   private static final int MIN_LEVEL_0_PAGE_ROWS = 512;
   private static final int LEVEL_0_DICTIONARY_BYTES = 128 << 10;
-  private static final int COMPACTED_PAGE_ROWS = 4096;
+  public static final int COMPACTED_PAGE_ROWS = 4096;
   private static final int COMPACTED_DICTIONARY_BYTES = 1 << 20;
+
+  private static final int INDEX_PAGE_ROWS = 2048;
+
+  /** A number of rows for {@link #appendRows} that fills the pages of a secondary index. */
+  static final int INDEX_BATCH_ROWS = 32 * INDEX_PAGE_ROWS;
 
   private final TableSchema schema;
   private final int level;
@@ -87,6 +95,13 @@ public final class DataFileWriter {
     long sliceRows = batches.stream().mapToLong(Batch::rowCount).sum() / Math.max(1, readerCount);
     writer.maxPageRows = Math.clamp(sliceRows, MIN_LEVEL_0_PAGE_ROWS, LEVEL_0_PAGE_ROWS);
     return writer.writeRows(path, batches);
+  }
+
+  /** Returns the writer of an {@link EmbeddedFile}. */
+  static DataFileWriter createIndexWriter(TableSchema schema) {
+    DataFileWriter writer = new DataFileWriter(schema, 0);
+    writer.maxPageRows = INDEX_PAGE_ROWS;
+    return writer;
   }
 
   private EncodedFile writeRows(String path, List<Batch> batches) {
@@ -240,6 +255,18 @@ public final class DataFileWriter {
         chunks.add(writer.finishChunk(trailerOffset, parts, codec));
         trailerOffset += writer.getSizeBytes();
       }
+      SecondaryIndexes secondaryIndexes =
+          SecondaryIndexes.buildIndexes(
+              new WrittenColumns(
+                  schema,
+                  IntStream.range(0, writersByColumn.size())
+                      .mapToObj(this::describeChunks)
+                      .toList(),
+                  Lists.transform(index.getPages(), IndexSegment.Page::rows)),
+              level,
+              trailer,
+              trailerOffset,
+              trailerOffset);
       List<ColumnChunk> columnChunks = new ArrayList<>();
       for (int chunk = 0; chunk < chunks.size(); chunk++) {
         columnChunks.add(
@@ -250,7 +277,9 @@ public final class DataFileWriter {
       }
       FileDirectory directory =
           new FileDirectory(
-              chunks, index.writeSegments(writers, chunks, trailer, trailerOffset, codec));
+              chunks,
+              index.writeSegments(writers, chunks, trailer, trailerOffset, codec),
+              secondaryIndexes);
       int directoryStart = trailer.size();
       directory.write(trailer, codec);
       writeFooter(columnChunks, trailerOffset + directoryStart, trailer);
@@ -276,6 +305,28 @@ public final class DataFileWriter {
         content.array());
   }
 
+  private WrittenColumns.Chunks describeChunks(int columnIndex) {
+    Column column = schema.columns().get(columnIndex);
+    List<ColumnChunkWriter> leaves = writersByColumn.get(columnIndex);
+    return new WrittenColumns.Chunks(
+        leaves.stream().mapToLong(ColumnChunkWriter::getSizeBytes).sum(),
+        widths.get(columnIndex).getTotalBytes(),
+        leaves.getFirst()::getStatistics,
+        page -> {
+          int pageRowCount = index.getPages().get(page).rows().getRowCount();
+          return new FetchedRows(
+new FileDecoder(column.name()),
+              List.of(column),
+              pageRowCount,
+              leaves.stream()
+                  .collect(
+                      Collectors.toMap(
+                          ColumnChunkWriter::getFieldId,
+                          leaf -> leaf.getWrittenPage(page, pageRowCount))),
+              0);
+        });
+  }
+
   private void writeFooter(List<ColumnChunk> chunks, long directoryOffset, ByteSink sink)
       throws IOException {
     RowGroup rowGroup =
@@ -293,12 +344,17 @@ public final class DataFileWriter {
             .setCreated_by(
                 "loglake version %d.0.0 (build 0)".formatted(FileDirectory.FORMAT_VERSION))
             .setColumn_orders(
-                Collections.nCopies(chunks.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))
-            .setKey_value_metadata(
-                List.of(
-                    new KeyValue("loglake.format_version")
-                        .setValue(Integer.toString(FileDirectory.FORMAT_VERSION)),
-                    new KeyValue("loglake.index_offset").setValue(Long.toString(directoryOffset))));
+                Collections.nCopies(chunks.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+    writeFooter(metadata, directoryOffset, sink);
+  }
+
+  static void writeFooter(FileMetaData metadata, long directoryOffset, ByteSink sink)
+      throws IOException {
+    metadata.setKey_value_metadata(
+        List.of(
+            new KeyValue("loglake.format_version")
+                .setValue(Integer.toString(FileDirectory.FORMAT_VERSION)),
+            new KeyValue("loglake.index_offset").setValue(Long.toString(directoryOffset))));
     int start = sink.size();
     Util.writeFileMetaData(metadata, sink);
     sink.writeInt(sink.size() - start);

@@ -1,12 +1,13 @@
 package io.loglake.format;
 
+import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.apache.parquet.format.Encoding;
@@ -23,6 +24,15 @@ record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVec
 
     boolean isFullySelected() {
       return rows.getFirst().getRowCount() == rowCount;
+    }
+
+    /** Copies the selected rows of a partly selected page, so that the rest is not retained. */
+    VectorSlice selectRows(ColumnVector values) {
+      return VectorSlice.of(
+          VectorSlice.concatenate(
+              rows.stream()
+                  .map(range -> new VectorSlice(values, range.start(), range.end()))
+                  .toList()));
     }
 
     PageCodec.Page decompress(PageCodec codec) {
@@ -42,10 +52,7 @@ record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVec
   /** Decodes a fixed-width column; a double is its bits. */
   LongVector decodeNumbers(
       int valueBytes, int rowCount, @Nullable ColumnVector unused, PageCodec codec) {
-    long[] values =
-        unused instanceof LongVector numbers && numbers.values().length >= rowCount
-            ? numbers.values()
-            : new long[rowCount];
+    long[] values = reuseLongs(unused, rowCount);
     boolean[] nulls = null;
     int position = 0;
     for (Page page : pages) {
@@ -84,29 +91,59 @@ record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVec
     for (Page page : pages) {
       ByteSource body = page.decompress(codec).body();
       PresenceBitmap presence = readPresence(body, page);
-      ColumnVector values =
-          decodeValues(
-              page, body, presence == null ? page.rowCount : presence.countValues(page.rowCount));
-      if (presence != null) {
-        int[] indexes = new int[values.size()];
-        Arrays.setAll(indexes, index -> index);
-        int[] positions = new int[page.rowCount];
-        presence.spreadCodes(indexes, new RowRange(0, page.rowCount), positions, 0);
-        values = values.gather(positions, page.rowCount);
+      int valueCount = presence == null ? page.rowCount : presence.countValues(page.rowCount);
+      if (valueCount == page.rowCount && page.isFullySelected()) {
+        slices.add(
+            VectorSlice.of(
+                decodeValues(page, body, valueCount, slices.isEmpty() ? unused : null, codec)));
+        continue;
       }
-      for (RowRange range : page.rows) {
-        slices.add(new VectorSlice(values, range.start(), range.end()));
-      }
+      int[] indexes = listValueIndexes(page, presence, valueCount, codec);
+      slices.add(
+          VectorSlice.of(
+              page.getEncoding() == Encoding.PLAIN || page.getEncoding() == Encoding.RLE_DICTIONARY
+                  ? decodeValues(page, body, valueCount, null, codec)
+                      .gather(indexes, indexes.length)
+                  : DeltaTextPage.read(page.getEncoding(), body, valueCount, codec)
+                      .decodeValues(indexes)));
     }
     return VectorSlice.concatenate(slices);
+  }
+
+  /** Returns the index of each selected row among the page's values, or -1 for NULL. */
+  private static int[] listValueIndexes(
+      Page page, @Nullable PresenceBitmap presence, int valueCount, PageCodec codec) {
+    int[] identity = codec.getIntScratch(valueCount);
+    for (int index = 0; index < valueCount; index++) {
+      identity[index] = index;
+    }
+    int[] indexes = new int[RowRange.countRows(page.rows)];
+    spreadCodes(page, presence, identity, indexes, 0);
+    return indexes;
+  }
+
+  /**
+   * Copies the selected rows from {@code dense} to {@code codes} at {@code offset}, and returns
+   * their end.
+   */
+  static int spreadCodes(
+      Page page, @Nullable PresenceBitmap presence, int[] dense, int[] codes, int offset) {
+    int position = offset;
+    for (RowRange rows : page.rows) {
+      if (presence == null) {
+        System.arraycopy(dense, rows.start(), codes, position, rows.getRowCount());
+      } else {
+        presence.spreadCodes(dense, rows, codes, position);
+      }
+      position += rows.getRowCount();
+    }
+    return position;
   }
 
   private DictionaryVector decodeCodes(
       int rowCount, @Nullable ColumnVector unused, PageCodec codec) {
     int[] codes =
-        unused instanceof DictionaryVector text && text.codes().length >= rowCount
-            ? text.codes()
-            : new int[rowCount];
+        reuseInts(unused instanceof DictionaryVector text ? text.codes() : null, rowCount);
     int position = 0;
     for (Page page : pages) {
       ByteSource body = page.decompress(codec).body();
@@ -119,28 +156,54 @@ record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVec
       int valueCount = presence == null ? page.rowCount : presence.countValues(page.rowCount);
       int[] dense = codec.getIntScratch(valueCount);
       RleHybrid.decode(body, body.readByte(), dense, 0, valueCount);
-      for (RowRange range : page.rows) {
-        if (presence == null) {
-          System.arraycopy(dense, range.start(), codes, position, range.getRowCount());
-        } else {
-          presence.spreadCodes(dense, range, codes, position);
-        }
-        position += range.getRowCount();
-      }
+      position = spreadCodes(page, presence, dense, codes, position);
     }
     return new DictionaryVector(codes, Objects.requireNonNull(dictionary), rowCount);
   }
 
+  /** Returns {@code unused} if it has at least {@code length} elements, or else a new array. */
+  static int[] reuseInts(int @Nullable [] unused, int length) {
+    return unused == null
+        ? new int[length]
+        : unused.length < length ? new int[length + length / 8] : unused;
+  }
+
+  /** Decodes all rows of the first page of a flat column of {@code type}. */
+  DensePage decodeDensePage(DataType type, @Nullable DensePage unused, PageCodec codec) {
+    Page page = pages.getFirst();
+    ByteSource body = page.decompress(codec).body();
+    PresenceBitmap presence = readPresence(body, page);
+    int valueCount = presence == null ? page.rowCount : presence.countValues(page.rowCount);
+    long[] rows = presence == null ? null : presence.getWords();
+    ColumnVector unusedValues = unused == null ? null : unused.values();
+    if (type.kind() == TypeKind.VARCHAR || type.kind() == TypeKind.BINARY) {
+      return new DensePage(
+          decodeValues(page, body, valueCount, unusedValues, codec), rows, page.rowCount);
+    }
+    long[] values = reuseLongs(unusedValues, page.rowCount);
+    NumberCodec.decode(
+        page.getEncoding(), body, NumberCodec.getValueBytes(type), values, 0, valueCount);
+    return new DensePage(new LongVector(values, null, valueCount), rows, page.rowCount);
+  }
+
+  private static long[] reuseLongs(@Nullable ColumnVector unused, int length) {
+    return unused instanceof LongVector numbers && numbers.values().length >= length
+        ? numbers.values()
+        : new long[length];
+  }
+
   /** Decodes the text values of a page that are not NULL. */
-  private ColumnVector decodeValues(Page page, ByteSource body, int valueCount) {
+  ColumnVector decodeValues(
+      Page page, ByteSource body, int valueCount, @Nullable ColumnVector unused, PageCodec codec) {
     if (page.getEncoding() == Encoding.RLE_DICTIONARY) {
-      int[] codes = new int[valueCount];
+      int[] codes =
+          reuseInts(unused instanceof DictionaryVector text ? text.codes() : null, valueCount);
       RleHybrid.decode(body, body.readByte(), codes, 0, valueCount);
       return new DictionaryVector(codes, Objects.requireNonNull(dictionary), valueCount);
     }
     return valueCount == 0 && dictionary != null
         ? new DictionaryVector(new int[0], dictionary, 0)
-        : TextCodec.decode(page.getEncoding(), body, valueCount);
+        : TextCodec.decode(page.getEncoding(), body, valueCount, unused, codec);
   }
 
   /** Decodes a map column whose keys are this chunk. */
@@ -164,10 +227,10 @@ record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVec
         nulls[row] = (level - entryLevel + 1) >>> 31 != 0;
         offsets[row + 1] = entryCount;
       }
-      ColumnVector keys = decodeValues(page, content.body(), offsets[page.rowCount]);
+      ColumnVector keys = decodeValues(page, content.body(), offsets[page.rowCount], null, codec);
       ColumnVector values = valueChunk.decodeMapValues(pageIndex, keys.size(), codec);
       MapVector maps = new MapVector(offsets, keys, values, nulls, page.rowCount);
-      page.rows.forEach(range -> slices.add(new VectorSlice(maps, range.start(), range.end())));
+      slices.add(page.selectRows(maps));
     }
     return VectorSlice.concatenate(slices);
   }
@@ -185,7 +248,7 @@ record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVec
     for (int index = 0; index < levelCount; index++) {
       valueCount += (levels[index] - maxDefinitionLevel) >> 31;
     }
-    ColumnVector values = decodeValues(page, body, valueCount);
+    ColumnVector values = decodeValues(page, body, valueCount, null, codec);
     if (valueCount == entryCount) {
       return values;
     }

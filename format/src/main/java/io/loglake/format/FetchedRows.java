@@ -9,6 +9,7 @@ import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.VectorBuilder;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,12 +24,26 @@ public final class FetchedRows {
   private final Map<Integer, FetchedChunk> chunksByFieldId;
   private final long fetchedBytes;
 
+  /** Whether all columns start their pages at the same rows. */
+  private final boolean hasAlignedPages;
+
   FetchedRows(
       FileDecoder decoder,
       List<Column> columns,
       int rowCount,
       Map<Integer, FetchedChunk> chunksByFieldId,
       long fetchedBytes) {
+    this(decoder, columns, rowCount, chunksByFieldId, fetchedBytes, true);
+  }
+
+  private FetchedRows(
+      FileDecoder decoder,
+      List<Column> columns,
+      int rowCount,
+      Map<Integer, FetchedChunk> chunksByFieldId,
+      long fetchedBytes,
+      boolean hasAlignedPages) {
+    this.hasAlignedPages = hasAlignedPages;
     this.decoder = decoder;
     this.columns = columns;
     this.rowCount = rowCount;
@@ -45,11 +60,34 @@ public final class FetchedRows {
     return fetchedBytes;
   }
 
+  /** Returns {@code allColumns} of these rows; those that were not fetched are NULL. */
+  FetchedRows withColumns(List<Column> allColumns) {
+    return new FetchedRows(
+        decoder, allColumns, rowCount, chunksByFieldId, fetchedBytes, hasAlignedPages);
+  }
+
+  PageTotals getPageTotals() {
+    return new PageTotals(
+        chunksByFieldId.values().stream().mapToLong(chunk -> chunk.pages().size()).sum(),
+        fetchedBytes);
+  }
+
+  /** Returns {@code allColumns} of the same rows, each of which is in this or in {@code other}. */
+  FetchedRows joinColumns(FetchedRows other, List<Column> allColumns) {
+    Map<Integer, FetchedChunk> chunks = new HashMap<>(chunksByFieldId);
+    chunks.putAll(other.chunksByFieldId);
+    return new FetchedRows(
+        decoder, allColumns, rowCount, chunks, fetchedBytes + other.fetchedBytes, false);
+  }
+
   /**
    * Returns the rows of each page apart, so that they can be decoded in bounded memory. The file
-   * must have a requested column.
+   * must have a requested column. The rows of a partition index are not split.
    */
   public List<FetchedRows> splitByPage() {
+    if (!hasAlignedPages) {
+      return List.of(this);
+    }
     List<FetchedChunk.Page> pages = chunksByFieldId.values().iterator().next().pages();
     return IntStream.range(0, pages.size())
         .mapToObj(
@@ -61,6 +99,18 @@ public final class FetchedRows {
                     Maps.transformValues(chunksByFieldId, chunk -> chunk.selectPage(index)),
                     fetchedBytes / pages.size()))
         .toList();
+  }
+
+  /** Throws unless every page matches its checksum and its header. */
+  void verifyPages() {
+    var _ =
+        decoder.decode(
+            codec -> {
+              for (FetchedChunk chunk : chunksByFieldId.values()) {
+                chunk.pages().forEach(page -> page.decompress(codec));
+              }
+              return true;
+            });
   }
 
   public Batch decodeBatch() {
@@ -105,6 +155,30 @@ public final class FetchedRows {
               default ->
                   chunk.decodeNumbers(NumberCodec.getValueBytes(type), rowCount, unused, codec);
             });
+  }
+
+  /** As {@link #decodeColumn(int, ColumnVector)}, but a whole page costs nothing for its NULLs. */
+  public DensePage decodeDensePage(int columnIndex, @Nullable DensePage unused) {
+    Column column = columns.get(columnIndex);
+    // The chunks of a map have other field ids than the column.
+    FetchedChunk chunk = chunksByFieldId.get(column.fieldId());
+    if (chunk == null || chunk.pages().size() != 1 || !chunk.pages().getFirst().isFullySelected()) {
+      return DensePage.of(decodeColumn(columnIndex));
+    }
+    return decoder.decode(codec -> chunk.decodeDensePage(column.type(), unused, codec));
+  }
+
+  /**
+   * Opens a map column, or returns null unless these rows are in one of its pages. Invalidates
+   * {@code unused}.
+   */
+  public @Nullable MapPage tryOpenMapPage(int columnIndex, @Nullable MapPage unused) {
+    List<ParquetSchema.Leaf> leaves = ParquetSchema.getLeaves(columns.get(columnIndex));
+    FetchedChunk keys = chunksByFieldId.get(leaves.getFirst().fieldId());
+    FetchedChunk values = chunksByFieldId.get(leaves.getLast().fieldId());
+    return keys == null || values == null || keys.pages().size() != 1
+        ? null
+        : decoder.decode(codec -> new MapPage(keys, values, unused, codec));
   }
 
   private ColumnVector createNulls(DataType type) {

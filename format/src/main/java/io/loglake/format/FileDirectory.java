@@ -13,7 +13,8 @@ import java.util.stream.LongStream;
  * The root of a file's index, which precedes the Parquet footer. See
  * docs/internals/storage-format.md.
  */
-record FileDirectory(List<Chunk> chunks, List<Segment> segments) {
+record FileDirectory(
+    List<Chunk> chunks, List<Segment> segments, SecondaryIndexes secondaryIndexes) {
   static final int FORMAT_VERSION = 1;
   private static final int MAGIC = 0x58494C4C; // "LLIX"
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
@@ -67,6 +68,9 @@ record FileDirectory(List<Chunk> chunks, List<Segment> segments) {
               segment.times.maxMillis())
           .forEach(sink::writeVarLong);
     }
+    if (!secondaryIndexes.equals(SecondaryIndexes.NONE)) {
+      secondaryIndexes.write(sink);
+    }
     byte[] block = codec.finishBlock();
     target.writeInt(MAGIC);
     target.writeInt(FORMAT_VERSION);
@@ -90,7 +94,8 @@ record FileDirectory(List<Chunk> chunks, List<Segment> segments) {
           "Unsupported data file version: path=%s, version=%d, supportedVersion=%d"
               .formatted(path, version, FORMAT_VERSION));
     }
-    ByteSource source = codec.readBlock(tail, HEADER_BYTES, header.readInt());
+    int blockBytes = header.readInt();
+    ByteSource source = codec.readBlock(tail, HEADER_BYTES, blockBytes);
     List<Chunk> chunks = new ArrayList<>();
     for (int remaining = source.readVarInt(); remaining > 0; remaining--) {
       chunks.add(
@@ -110,6 +115,11 @@ record FileDirectory(List<Chunk> chunks, List<Segment> segments) {
               new BucketRange(source.readVarInt(), source.readVarInt()),
               new TimeRange(source.readVarLong(), source.readVarLong())));
     }
-    return new FileDirectory(chunks, segments);
+    boolean hasSecondaryIndexes =
+        source.getPosition() < PageCodec.getBlockContentBytes(tail, HEADER_BYTES, blockBytes);
+    return new FileDirectory(
+        chunks,
+        segments,
+        hasSecondaryIndexes ? SecondaryIndexes.read(source) : SecondaryIndexes.NONE);
   }
 }

@@ -146,10 +146,13 @@ final class PageCodec implements AutoCloseable {
     int start = offset + Integer.BYTES;
     verifyCrc(bytes, start, length - Integer.BYTES, (int) ByteSink.INTS.get(bytes, offset));
     return decompress(
-        bytes,
-        start,
-        length - Integer.BYTES,
-        Math.toIntExact(Zstd.getFrameContentSize(bytes, start, length - Integer.BYTES)));
+        bytes, start, length - Integer.BYTES, getBlockContentBytes(bytes, offset, length));
+  }
+
+  /** Returns the decompressed size of the block at {@code bytes[offset..offset + length)}. */
+  static int getBlockContentBytes(byte[] bytes, int offset, int length) {
+    return Math.toIntExact(
+        Zstd.getFrameContentSize(bytes, offset + Integer.BYTES, length - Integer.BYTES));
   }
 
   private ByteSource decompress(byte[] bytes, int offset, int length, int contentBytes) {

@@ -52,6 +52,15 @@ final class PageSelection {
     return !pages.isEmpty() && pages.getFirst().number < pageNumber;
   }
 
+  PageTotals measurePages(List<Integer> chunkIds) {
+    return new PageTotals(
+        (long) pages.size() * chunkIds.size(),
+        chunkIds.stream()
+            .flatMap(id -> getByteRanges(id).stream())
+            .mapToLong(ByteRange::length)
+            .sum());
+  }
+
   private boolean isRunStart(int index) {
     return index == 0 || pages.get(index - 1).number + 1 != pages.get(index).number;
   }

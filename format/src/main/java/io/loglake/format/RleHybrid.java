@@ -162,14 +162,17 @@ final class RleHybrid {
       int header = source.readVarInt();
       if ((header & 1) == 0) {
         length = header >>> 1;
-        int value = bitWidth > 8 ? source.readByte() | source.readByte() << 8 : source.readByte();
-        Arrays.fill(values, position, position + length, value);
+        Arrays.fill(values, position, position + length, readRunValue(source, bitWidth));
       } else {
         length = Math.min((header >>> 1) * GROUP_SIZE, end - position);
         unpack(
             bytes, source.advance((header >>> 1) * bitWidth), bitWidth, values, position, length);
       }
     }
+  }
+
+  static int readRunValue(ByteSource source, int bitWidth) {
+    return bitWidth > 8 ? source.readByte() | source.readByte() << 8 : source.readByte();
   }
 
   private static void unpack(

@@ -138,7 +138,7 @@ public final class RowChecksum {
     return mix(hash ^ ByteSink.readPartialWord(bytes, position, end - position));
   }
 
-  private static long mix(long value) {
+  static long mix(long value) {
     long hash = (value ^ value >>> 32) * MULTIPLIER;
     hash = (hash ^ hash >>> 29) * MULTIPLIER;
     return hash ^ hash >>> 32;

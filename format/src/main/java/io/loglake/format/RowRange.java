@@ -27,7 +27,7 @@ public record RowRange(int start, int end) {
    * Appends the rows from {@code start} to {@code end}, if any, joining them to an adjacent last
    * range.
    */
-  static void appendRows(List<RowRange> ranges, int start, int end) {
+  public static void appendRows(List<RowRange> ranges, int start, int end) {
     if (start < end) {
       ranges.add(
           new RowRange(

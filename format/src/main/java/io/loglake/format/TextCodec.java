@@ -1,9 +1,11 @@
 package io.loglake.format;
 
 import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.parquet.format.Encoding;
+import org.jspecify.annotations.Nullable;
 
 /** The encodings of variable-length values without NULL. */
 final class TextCodec {
@@ -82,41 +84,24 @@ final class TextCodec {
     }
   }
 
-  static BytesVector decode(Encoding encoding, ByteSource source, int count) {
-    byte[] input = source.getArray();
+  /** May overwrite the arrays of {@code unused}. */
+  static BytesVector decode(
+      Encoding encoding,
+      ByteSource source,
+      int count,
+      @Nullable ColumnVector unused,
+      PageCodec codec) {
+    if (encoding != Encoding.PLAIN) {
+      return DeltaTextPage.read(encoding, source, count, codec)
+          .decodeAll(unused instanceof BytesVector text ? text : null);
+    }
     int[] offsets = new int[count + 1];
-    if (encoding == Encoding.PLAIN) {
-      ByteSink sink = new ByteSink();
-      for (int index = 0; index < count; index++) {
-        int length = source.readInt();
-        sink.write(input, source.advance(length), length);
-        offsets[index + 1] = sink.size();
-      }
-      return new BytesVector(sink.toByteArray(), offsets, null, count);
-    }
-    long[] prefixLengths = new long[count];
-    long[] lengths = new long[count];
-    if (encoding == Encoding.DELTA_BYTE_ARRAY) {
-      DeltaBinaryPacked.decode(source, Integer.BYTES, prefixLengths, 0);
-    }
-    DeltaBinaryPacked.decode(source, Integer.BYTES, lengths, 0);
+    ByteSink sink = new ByteSink();
     for (int index = 0; index < count; index++) {
-      offsets[index + 1] = offsets[index] + (int) (prefixLengths[index] + lengths[index]);
+      int length = source.readInt();
+      sink.write(source.getArray(), source.advance(length), length);
+      offsets[index + 1] = sink.size();
     }
-    int start = source.getPosition();
-    if (encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY) {
-      return new BytesVector(
-          Arrays.copyOfRange(input, start, start + offsets[count]), offsets, null, count);
-    }
-    byte[] bytes = new byte[offsets[count]];
-    for (int index = 0; index < count; index++) {
-      int prefixLength = (int) prefixLengths[index];
-      if (prefixLength > 0) {
-        System.arraycopy(bytes, offsets[index - 1], bytes, offsets[index], prefixLength);
-      }
-      System.arraycopy(input, start, bytes, offsets[index] + prefixLength, (int) lengths[index]);
-      start += (int) lengths[index];
-    }
-    return new BytesVector(bytes, offsets, null, count);
+    return new BytesVector(sink.toByteArray(), offsets, null, count);
   }
 }

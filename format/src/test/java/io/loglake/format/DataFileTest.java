@@ -6,6 +6,7 @@ import static io.loglake.format.RandomTable.formatRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -16,18 +17,24 @@ import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
+import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.Vectors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -42,8 +49,15 @@ class DataFileTest {
         LongStream.range(0, seedCount / 3).map(index -> RandomTable.FIRST_CLUSTERED_SEED + index));
   }
 
-  /** Writes clustered tables and those of even seeds in one call, and the others in several. */
+  /**
+   * Writes clustered tables and those of even seeds in one call, and the others in several. Every
+   * other clustered table is copied from level 1.
+   */
   static EncodedFile writeFile(RandomTable table, long seed) {
+    if (table.isClustered && seed % 2 == 1) {
+      return new IndexRebuilder(DataFileWriter.writeFile(table.schema, 1, "source", table.batches))
+          .tryCopyFile(table.schema, 2, () -> "file");
+    }
     if (table.isClustered || seed % 2 == 0) {
       return DataFileWriter.writeFile(
           table.schema, table.isClustered ? 2 : 0, "file", table.batches);
@@ -98,6 +112,99 @@ class DataFileTest {
                 .sum());
     var times = table.sortedRows.stream().mapToLong(RandomTable::getTime).summaryStatistics();
     assertThat(reader.getFile().times()).isEqualTo(new TimeRange(times.getMin(), times.getMax()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void readsDensePagesAndMapKeys(long seed) {
+    RandomTable table = createTable(seed);
+    int rowCount = table.sortedRows.size();
+    List<RowRange> ranges =
+        rowCount < 100
+            ? List.of(new RowRange(0, rowCount))
+            : List.of(new RowRange(3, 70), new RowRange(90, rowCount));
+    List<FetchedRows> pages =
+        await(openFile(writeFile(table, seed)).fetchRows(table.schema.columns(), ranges, SCAN))
+            .splitByPage();
+    for (int column = 0; column < table.types.size(); column++) {
+      DataType type =
+          table.types.get(column).equals(DataType.DOUBLE)
+              ? DataType.BIGINT
+              : table.types.get(column);
+      DensePage dense = null;
+      MapPage maps = null;
+      for (FetchedRows page : pages) {
+        List<Object> expected = listValues(DensePage.of(page.decodeColumn(column)), type);
+        dense = page.decodeDensePage(column, dense);
+        assertThat(listValues(dense, type).toArray()).isEqualTo(expected.toArray());
+        if (type.equals(DataType.MAP)) {
+          maps = page.tryOpenMapPage(column, maps);
+          checkMapKeys(
+              maps,
+              Lists.transform(expected, map -> map == null ? new HashMap<>() : (Map<?, ?>) map));
+        }
+      }
+    }
+  }
+
+  @Test
+  void copiesOnlyAnIntactFileOfTheSameColumns() {
+    RandomTable table = createTable(2);
+    EncodedFile source = DataFileWriter.writeFile(table.schema, 1, "source", table.batches);
+    assertThat(new IndexRebuilder(source).tryCopyFile(createTable(1).schema, 2, () -> "copy"))
+        .isNull();
+
+    source.content()[source.content().length / 2] ^= 1;
+
+    assertThatThrownBy(() -> new IndexRebuilder(source).tryCopyFile(table.schema, 2, () -> "copy"))
+        .hasMessageContaining("Data file is corrupted: path=source");
+  }
+
+  @Test
+  void leavesADuplicateMapKeyToTheEngine() {
+    TableSchema schema =
+        new TableSchema(
+            List.of(
+                new Column(10, "key", DataType.BIGINT, false),
+                new Column(13, "time", DataType.TIMESTAMP, false),
+                new Column(16, "map", DataType.MAP, true)),
+            10,
+            13,
+            List.of());
+    ColumnVector keys = Vectors.createVector(DataType.VARCHAR, List.of("a", "b", "a", "c"));
+    ColumnVector zeros = new LongVector(new long[2], null, 2);
+    DataFileWriter writer = new DataFileWriter(schema, 1);
+    writer.appendRows(
+        List.of(
+            new Batch(
+                List.of(zeros, zeros, new MapVector(new int[] {0, 3, 4}, keys, keys, null, 2)), 2)),
+        new int[] {0, 1});
+
+    MapPage page =
+        await(
+                openFile(writer.finishFile("file"))
+                    .fetchRows(schema.columns(), List.of(new RowRange(0, 2)), SCAN))
+            .tryOpenMapPage(2, null);
+
+    assertThat(page.tryReadValues("a")).isNull();
+    assertThat(listValues(page.tryReadValues("c"), DataType.VARCHAR)).containsExactly(null, "c");
+  }
+
+  private static void checkMapKeys(MapPage page, List<Map<?, ?>> maps) {
+    Stream.concat(
+            maps.stream().flatMap(map -> map.keySet().stream()).distinct().limit(8),
+            Stream.of("absent"))
+        .forEach(
+            key ->
+                assertThat(listValues(page.tryReadValues((String) key), DataType.VARCHAR))
+                    .isEqualTo(Lists.transform(maps, map -> map.get(key))));
+  }
+
+  private static List<Object> listValues(DensePage page, DataType type) {
+    ColumnVector values = page.toVector();
+    return IntStream.range(0, page.rowCount())
+        .mapToObj(row -> Vectors.getValue(values, type, row))
+        .toList();
   }
 
   @ParameterizedTest

@@ -72,7 +72,7 @@ final class RandomTable {
               10 + 3 * columns.size(), "column_" + columns.size(), type, random.nextInt(4) > 0));
     }
     columns.addAll(Column.HIDDEN_COLUMNS);
-    schema = new TableSchema(columns, 10, 13, List.of());
+    schema = new TableSchema(columns, 10, 13, List.of(columns.get(seed % 4 < 2 ? 8 : 4).fieldId()));
     types = columns.stream().map(Column::type).toList();
     List<Supplier<Object>> generators = columns.stream().map(this::createGenerator).toList();
     for (long row = 0; row < rowCount; row++) {

@@ -14,7 +14,7 @@ public final class Block {
 
   private final long address;
   private final long[] sectionOffsets;
-  private final long[] header;
+  final long[] header;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   Block(long[] header, long[] sectionOffsets) {

@@ -2,8 +2,6 @@ package io.loglake.cache.block;
 
 import io.loglake.cache.block.BlockGroup.Retention;
 import io.loglake.cache.block.EvictionPolicy.Victim;
-import io.loglake.core.ErrorCode;
-import io.loglake.core.LogLakeException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -11,7 +9,6 @@ import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -19,8 +16,11 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,24 +31,34 @@ public final class BlockCache implements AutoCloseable {
   /** The heap and allocator overhead that a block is charged for. */
   static final int ENTRY_OVERHEAD_BYTES = 256;
 
-  private static final int DISK_PAGE_BYTES = 4096;
+  /**
+   * This much unevictable memory comes from the reserve, so that a very small tier still has room.
+   */
+  public static final long UNCHARGED_BYTES = 16 << 20;
+
+  /** Evicted blocks that wait for the disk take this much, or twice the size of one eviction. */
+  private static final long MIN_WRITE_QUEUE_BYTES = 32 << 20;
 
   private static final double EVICTION_TARGET = 0.95;
+
+  /** Exceeds the planned share of the disk tier, so that no planned file is deleted. */
+  private static final double DISK_EVICTION_TARGET = 0.97;
 
   /** Speculative work stops at this share of a tier. */
   private static final double FREE_SPACE_THRESHOLD = 0.85;
 
+  /** Wide columns are loaded while the blocks in use take less than this share of the memory. */
+  private static final double WIDE_COLUMN_THRESHOLD = 0.7;
+
   private static final double SCORE_HALF_LIFE_SECONDS = 60;
+  private static final double SLOW_SCORE_HALF_LIFE_SECONDS = 300;
   private static final float MIN_REMEMBERED_SCORE = 0.25f;
 
   /**
    * The blocks of shared scans displace others from at most this share of the memory tier. The rest
    * of them use the reserve for blocks that queries still read.
    */
-  private static final double MAX_SHARED_SCAN_SHARE = 0.8;
-
-  /** The rest of the memory holds the shards that shared scans are reading. */
-  private static final double RESIDENT_SHARE = 0.8;
+  private static final double MAX_SHARED_SCAN_SHARE = 0.9;
 
   private final Limits limits;
   private final Tier memory;
@@ -60,17 +70,25 @@ public final class BlockCache implements AutoCloseable {
   private final Set<Block> removedBlocks = new HashSet<>();
 
   private final DiskTier diskTier;
+  private final Executor diskWriter;
+  private final Counter diskWrittenBytes;
   private final Counter diskReadBytes;
   private final Counter evictedBytes;
   private final Counter corruptFiles;
   private final AtomicInteger sharedScanCount = new AtomicInteger();
   private boolean isClosed;
+  private long unevictableBytes;
+  private final AtomicLong pendingWriteBytes = new AtomicLong();
+  private volatile EvictionPolicy policy = new EvictionPolicy(false);
 
-  /**
-   * The least {@link EvictionPolicy#computeRebuildValue value} of the blocks that would fill both
-   * tiers if they held the best ones; 0 while a tier has free space.
-   */
+  /** Whether a shared scan has started or ended since the last plan. */
+  private volatile boolean hasRecentSharedScan;
+
+  /** The result of the last {@link EvictionPolicy#planTiers plan}. */
   private volatile double marginalValue;
+
+  /** About the size of the blocks in memory that no recent query has requested. */
+  private volatile long idleBytes;
 
   /** The native memory that readers leave beyond the capacity of the memory tier. */
   private long reserveBytes;
@@ -81,16 +99,23 @@ public final class BlockCache implements AutoCloseable {
   /**
    * The sizes of a cache.
    *
-   * @param nativeBytes the limit of cached blocks plus the removed ones that readers still
-   *     reference
+   * @param nativeBytes the limit of the resident memory of all blocks, cached or not
    * @param diskBytes the limit of the disk tier, which also takes no more than {@code diskShare} of
    *     the space that other files leave
    */
   public record Limits(long memoryBytes, long nativeBytes, long diskBytes, double diskShare) {}
 
-  /** Deletes the files in {@code directory}, except {@code restorableFileNames}. */
+  /**
+   * Deletes the files in {@code directory}, except {@code restorableFileNames}. Evicted blocks are
+   * written on {@code diskWriter}, so that no query waits for the disk to make room.
+   */
   public BlockCache(
-      Limits limits, Path directory, Set<String> restorableFileNames, MeterRegistry registry) {
+      Limits limits,
+      Path directory,
+      Set<String> restorableFileNames,
+      Executor diskWriter,
+      MeterRegistry registry) {
+    this.diskWriter = diskWriter;
     this.limits = limits;
     memory = new Tier();
     memory.capacityBytes = limits.memoryBytes;
@@ -105,7 +130,10 @@ public final class BlockCache implements AutoCloseable {
     Gauge.builder("loglake.cache.pinned.bytes", this, BlockCache::measurePinnedBytes)
         .register(registry);
     Gauge.builder("loglake.cache.resident.bytes", BlockMemory::getResidentBytes).register(registry);
+    Gauge.builder("loglake.cache.resident.limit.bytes", BlockMemory::getLimitBytes)
+        .register(registry);
     diskReadBytes = registry.counter("loglake.cache.disk.read.bytes");
+    diskWrittenBytes = registry.counter("loglake.cache.disk.written.bytes");
     evictedBytes = registry.counter("loglake.cache.evicted.bytes");
     corruptFiles = registry.counter("loglake.cache.corrupt.files");
     resizeTiers();
@@ -113,13 +141,13 @@ public final class BlockCache implements AutoCloseable {
   }
 
   /** Returns a new reference to a cached block, which the caller must release, or null. */
-  public @Nullable Block tryAcquire(BlockGroup group, Object name) {
-    return tryAcquire(group, name, 1);
+  public @Nullable Block tryAcquire(BlockGroup group, BlockKey key) {
+    return tryAcquire(group, key, 1);
   }
 
   /** Acquires a block, and counts that as {@code score} requests. */
-  public @Nullable Block tryAcquire(BlockGroup group, Object name, float score) {
-    CacheEntry entry = group.entries.get(name);
+  public @Nullable Block tryAcquire(BlockGroup group, BlockKey key, float score) {
+    CacheEntry entry = group.entries.get(key);
     if (entry == null) {
       return null;
     }
@@ -128,7 +156,7 @@ public final class BlockCache implements AutoCloseable {
       block = readEvictedBlock(entry);
     }
     if (block != null) {
-      entry.score += score;
+      entry.addScore(score);
     }
     return block;
   }
@@ -136,21 +164,26 @@ public final class BlockCache implements AutoCloseable {
   /**
    * Adds a block as if it had been requested {@code score} times. The caller keeps its reference.
    */
-  public void insertBlock(BlockGroup group, Object name, Block block, float score) {
+  public void insertBlock(BlockGroup group, BlockKey key, Block block, float score) {
+    long rebuildCostBytes = group.rebuildCostBytes.applyAsLong(key);
     runLocked(
         cleanup -> {
           if (group.isDropped || isClosed) {
             return;
           }
-          CacheEntry entry = addEntry(group, name, block.getSizeBytes());
-          entry.score += score;
+          CacheEntry entry = addEntry(group, key, block.getSizeBytes());
+          entry.rebuildCostBytes = rebuildCostBytes;
+          entry.addScore(score);
           if (entry.block == null && block.tryRetain()) {
             entry.block = block;
             memoryEntries.add(entry);
             removedBlocks.remove(block);
             memory.usedBytes += getMemoryCharge(block);
             if (group.retention.get() == Retention.STANDBY) {
-              evictBlock(entry, cleanup);
+              // The background load waits for the disk, which limits its rate.
+              cleanup.add(() -> writeToDisk(entry, block));
+              entry.evictedBlock = block;
+              removeBlock(entry, cleanup);
             } else {
               evictFromMemory(cleanup);
             }
@@ -158,38 +191,22 @@ public final class BlockCache implements AutoCloseable {
         });
   }
 
-  /**
-   * Throws {@code OVERLOADED} if readers alone reference all the memory, so that no block may be
-   * added.
-   */
-  public void checkPinnedBytes() {
-    long pinnedBytes = measurePinnedBytes();
-    if (pinnedBytes > limits.nativeBytes) {
-      throw new LogLakeException(
-          ErrorCode.OVERLOADED,
-          "Running queries reference all cache memory: pinnedBytes=%d, limitBytes=%d"
-              .formatted(pinnedBytes, limits.nativeBytes));
-    }
-  }
-
   long getNativeLimitBytes() {
     return limits.nativeBytes;
   }
 
   /**
-   * Evicts at least {@code neededBytes} of the blocks that no reader has. Returns false if there is
-   * none.
+   * Evicts at least {@code neededBytes}, if possible, of the blocks that no reader references, and
+   * returns whether there was any.
    */
   boolean evictUnreferencedBlocks(long neededBytes) {
     List<Runnable> cleanup = new ArrayList<>();
     synchronized (this) {
       evictVictims(
-          EvictionPolicy.listVictims(
+          policy.listMemoryVictims(
               memoryEntries.stream()
                   .filter(entry -> Objects.requireNonNull(entry.block).hasSingleReference())
-                  .toList(),
-              disk.capacityBytes > 0,
-              sharedScanCount.get() > 0),
+                  .toList()),
           Math.min((double) (memory.usedBytes - neededBytes), EVICTION_TARGET * memory.usedBytes),
           cleanup);
     }
@@ -201,22 +218,23 @@ public final class BlockCache implements AutoCloseable {
    * Returns the file of a block, or null. Writes it if the block is in memory and the disk has free
    * space.
    */
-  public @Nullable StoredBlock storeBlock(BlockGroup group, Object name) {
-    CacheEntry entry = group.entries.get(name);
+  public @Nullable StoredBlock storeBlock(BlockGroup group, BlockKey key) {
+    CacheEntry entry = group.entries.get(key);
     Block block = entry == null ? null : entry.block;
     if (entry != null
         && entry.diskCopy == null
+        && entry.isPlannedForDisk
         && hasFreeDisk()
         && block != null
         && block.tryRetain()) {
       writeToDisk(entry, block);
       block.release();
     }
-    return findStoredBlock(group, name);
+    return findStoredBlock(group, key);
   }
 
-  public @Nullable StoredBlock findStoredBlock(BlockGroup group, Object name) {
-    CacheEntry entry = group.entries.get(name);
+  public @Nullable StoredBlock findStoredBlock(BlockGroup group, BlockKey key) {
+    CacheEntry entry = group.entries.get(key);
     return entry == null ? null : entry.diskCopy;
   }
 
@@ -224,9 +242,9 @@ public final class BlockCache implements AutoCloseable {
    * Adds a block that an earlier process stored, unless its file is gone. Its checksum is verified
    * when it is read.
    */
-  public synchronized void restoreBlock(BlockGroup group, Object name, StoredBlock stored) {
-    if (!group.contains(name) && diskTier.claimFile(stored.fileName())) {
-      addEntry(group, name, stored.getSizeBytes()).diskCopy = stored;
+  public synchronized void restoreBlock(BlockGroup group, BlockKey key, StoredBlock stored) {
+    if (!group.contains(key) && diskTier.claimFile(stored.fileName())) {
+      addEntry(group, key, stored.getSizeBytes()).diskCopy = stored;
       disk.usedBytes += getDiskCharge(stored.getSizeBytes());
     }
   }
@@ -238,34 +256,73 @@ public final class BlockCache implements AutoCloseable {
 
   /** Removes all blocks of {@code group} and ignores its later insertions. */
   public void dropGroup(BlockGroup group) {
+    group.isDropped = true;
+    dropBlocks(group, _ -> true);
+  }
+
+  /** Removes the blocks of {@code group} whose keys match. */
+  public void dropBlocks(BlockGroup group, Predicate<BlockKey> isDropped) {
     runLocked(
         cleanup -> {
-          group.isDropped = true;
           for (CacheEntry entry : group.entries.values()) {
-            entries.remove(entry);
-            removeBlock(entry, cleanup);
-            removeDiskCopy(entry, cleanup);
+            if (isDropped.test(entry.key)) {
+              entries.remove(entry);
+              removeBlock(entry, cleanup);
+              removeDiskCopy(entry, cleanup);
+              group.entries.remove(entry.key);
+            }
           }
-          group.entries.clear();
+        });
+  }
+
+  /**
+   * Charges the memory tier for native memory that cannot be evicted; a negative size returns it.
+   */
+  public void addUnevictableBytes(long sizeBytes) {
+    runLocked(
+        cleanup -> {
+          memory.usedBytes -= Math.max(0, unevictableBytes - UNCHARGED_BYTES);
+          unevictableBytes += sizeBytes;
+          memory.usedBytes += Math.max(0, unevictableBytes - UNCHARGED_BYTES);
+          evictFromMemory(cleanup);
         });
   }
 
   /** Ages the scores and forgets evicted blocks that have not been requested for a while. */
   public synchronized void decayScores(Duration elapsed) {
     float factor = (float) Math.pow(0.5, elapsed.toMillis() / 1000.0 / SCORE_HALF_LIFE_SECONDS);
-    marginalValue =
-        hasFreeMemory() || hasFreeDisk()
-            ? 0
-            : EvictionPolicy.findMarginalValue(
-                entries, RESIDENT_SHARE * memory.capacityBytes + disk.capacityBytes);
+    float slowFactor =
+        (float) Math.pow(factor, SCORE_HALF_LIFE_SECONDS / SLOW_SCORE_HALF_LIFE_SECONDS);
+    idleBytes =
+        memoryEntries.stream()
+            .filter(
+                entry ->
+                    entry.score < EvictionPolicy.MAX_IDLE_SCORE
+                        && entry.slowScore < EvictionPolicy.MIN_REUSED_SCORE)
+            .mapToLong(entry -> entry.sizeBytes)
+            .sum();
     for (Iterator<CacheEntry> iterator = entries.iterator(); iterator.hasNext(); ) {
       CacheEntry entry = iterator.next();
       entry.score *= factor;
-      if (entry.block == null && entry.diskCopy == null && entry.score < MIN_REMEMBERED_SCORE) {
-        entry.group.entries.remove(entry.name);
+      entry.slowScore *= slowFactor;
+      if (!entry.group.contains(entry.key)
+          && Math.max(entry.score, entry.slowScore) < MIN_REMEMBERED_SCORE) {
+        entry.group.entries.remove(entry.key);
         iterator.remove();
       }
     }
+  }
+
+  /** Decides again which blocks belong on disk, and which indexes are worth building. */
+  public void planTiers() {
+    List<CacheEntry> allEntries;
+    synchronized (this) {
+      allEntries = List.copyOf(entries);
+    }
+
+    policy = new EvictionPolicy(hasRecentSharedScan || sharedScanCount.get() > 0);
+    hasRecentSharedScan = false;
+    marginalValue = policy.planTiers(allEntries, memory.capacityBytes, disk.capacityBytes);
   }
 
   /**
@@ -288,25 +345,25 @@ public final class BlockCache implements AutoCloseable {
 
   /** Returns whether speculative loads would stay in memory without displacing other blocks. */
   public boolean hasFreeMemory() {
-    return memory.usedBytes < FREE_SPACE_THRESHOLD * memory.capacityBytes;
+    return !isOvercommitted() && memory.usedBytes < FREE_SPACE_THRESHOLD * memory.capacityBytes;
   }
 
   /**
    * Returns whether an optional block is cached, or has enough value to be built. The call counts
    * as a request for a block that is not cached.
    */
-  public boolean isWorthBuilding(BlockGroup group, Object name) {
-    if (marginalValue < EvictionPolicy.MIN_REUSED_SCORE || group.contains(name)) {
+  public boolean isWorthBuilding(BlockGroup group, BlockKey key) {
+    if (!isOvercommitted() || group.contains(key)) {
       return true;
     }
-    CacheEntry entry = group.entries.get(name);
+    CacheEntry entry = group.entries.get(key);
     if (entry == null) {
       synchronized (this) {
         if (group.isDropped) {
           return false;
         }
         // The size is unknown until its second request builds it.
-        entry = addEntry(group, name, 0);
+        entry = addEntry(group, key, 0);
       }
     }
     boolean isRepeated = entry.score > 0;
@@ -314,23 +371,28 @@ public final class BlockCache implements AutoCloseable {
     if (entry.sizeBytes == 0) {
       return isRepeated;
     }
-    return EvictionPolicy.isWorthRebuilding(entry, marginalValue);
+    return policy.isWorthRebuilding(entry, marginalValue);
   }
 
   /** Notes that {@code count} shared scans have started, or ended if it is negative. */
   public void addSharedScans(int count) {
     sharedScanCount.addAndGet(count);
+    hasRecentSharedScan = true;
   }
 
-  /** Returns whether the block would be kept for a shared scan if it were loaded now. */
-  public boolean isAwaitedBySharedScan(BlockGroup group, Object name) {
-    CacheEntry entry = group.entries.get(name);
-    return entry != null
-        && EvictionPolicy.getRetention(entry, group.retention.get()) == Retention.SHARED_SCAN;
+  /** Returns whether a wide column of {@code sizeBytes} would displace no block that is in use. */
+  public boolean hasCapacityForWideColumn(long sizeBytes) {
+    return sizeBytes + memory.usedBytes - idleBytes < WIDE_COLUMN_THRESHOLD * memory.capacityBytes;
   }
 
   public boolean hasFreeDisk() {
-    return disk.usedBytes < FREE_SPACE_THRESHOLD * disk.capacityBytes;
+    return !isOvercommitted()
+        && disk.usedBytes + pendingWriteBytes.get() < FREE_SPACE_THRESHOLD * disk.capacityBytes;
+  }
+
+  /** Returns whether the reused blocks exceed both tiers together. */
+  public boolean isOvercommitted() {
+    return marginalValue >= EvictionPolicy.MIN_REUSED_SCORE;
   }
 
   public long getMemoryBytes() {
@@ -350,7 +412,7 @@ public final class BlockCache implements AutoCloseable {
           isClosed = true;
           for (CacheEntry entry : entries) {
             removeBlock(entry, cleanup);
-            entry.group.entries.remove(entry.name);
+            entry.group.entries.remove(entry.key);
           }
           entries.clear();
         });
@@ -368,10 +430,12 @@ public final class BlockCache implements AutoCloseable {
     cleanup.forEach(Runnable::run);
   }
 
-  private CacheEntry addEntry(BlockGroup group, Object name, long sizeBytes) {
-    CacheEntry entry = group.entries.computeIfAbsent(name, _ -> new CacheEntry(group, name));
+  private CacheEntry addEntry(BlockGroup group, BlockKey key, long sizeBytes) {
+    CacheEntry entry = group.entries.computeIfAbsent(key, _ -> new CacheEntry(group, key));
     entry.sizeBytes = sizeBytes;
-    entries.add(entry);
+    if (entries.add(entry)) {
+      entry.isPlannedForDisk = marginalValue == 0 && disk.capacityBytes > 0;
+    }
     return entry;
   }
 
@@ -400,7 +464,7 @@ public final class BlockCache implements AutoCloseable {
         if (stored == null) {
           return null;
         }
-        checkPinnedBytes();
+
         block = diskTier.readBlock(stored);
         if (block == null) {
           corruptFiles.increment(entry.diskCopy == null ? 0 : 1);
@@ -409,7 +473,7 @@ public final class BlockCache implements AutoCloseable {
         }
         diskReadBytes.increment((double) block.getSizeBytes());
       }
-      insertBlock(entry.group, entry.name, block, 0);
+      insertBlock(entry.group, entry.key, block, 0);
       return block;
     }
   }
@@ -418,9 +482,7 @@ public final class BlockCache implements AutoCloseable {
     if (memory.usedBytes <= memory.capacityBytes + (sharedScanCount.get() > 0 ? excessBytes : 0)) {
       return;
     }
-    List<Victim> victims =
-        EvictionPolicy.listVictims(
-            memoryEntries, disk.capacityBytes > 0, sharedScanCount.get() > 0);
+    List<Victim> victims = policy.listMemoryVictims(memoryEntries);
     long sharedBytes =
         victims.stream()
             .filter(victim -> victim.retention() == Retention.SHARED_SCAN)
@@ -438,27 +500,46 @@ public final class BlockCache implements AutoCloseable {
     while (memory.usedBytes > targetBytes && !queue.isEmpty()) {
       Victim victim = queue.remove();
       evictedBytes.increment((double) victim.entry().sizeBytes);
+      idleBytes = Math.max(0, idleBytes - victim.entry().sizeBytes);
       evictBlock(victim.entry(), cleanup);
     }
   }
 
   private void evictBlock(CacheEntry entry, List<Runnable> cleanup) {
     Block block = Objects.requireNonNull(entry.block);
-    // A full disk tier would delete a block of little value before it is read.
-    if (entry.diskCopy == null
-        && getDiskCharge(block.getSizeBytes()) <= disk.capacityBytes
-        && EvictionPolicy.computeRebuildValue(entry) >= marginalValue) {
-      cleanup.add(() -> writeToDisk(entry, block));
+    double maxPendingBytes =
+        Math.max(MIN_WRITE_QUEUE_BYTES, 2 * (1 - EVICTION_TARGET) * memory.capacityBytes);
+    if (entry.isPlannedForDisk
+        && entry.diskCopy == null
+        && !entry.isWritePending
+        && pendingWriteBytes.get() < maxPendingBytes
+        && block.tryRetain()) {
+      entry.isWritePending = true;
+      pendingWriteBytes.addAndGet(block.getSizeBytes());
+      cleanup.add(() -> diskWriter.execute(() -> writeEvictedBlock(entry, block)));
     }
     entry.evictedBlock = block;
     removeBlock(entry, cleanup);
   }
 
+  private void writeEvictedBlock(CacheEntry entry, Block block) {
+    writeToDisk(entry, block);
+    entry.isWritePending = false;
+    pendingWriteBytes.addAndGet(-block.getSizeBytes());
+    block.release();
+  }
+
   private void writeToDisk(CacheEntry entry, Block block) {
+    if (entry.diskCopy != null
+        || entry.key.isWide()
+        || getDiskCharge(block.getSizeBytes()) > disk.capacityBytes) {
+      return;
+    }
     StoredBlock stored = diskTier.writeBlock(block);
     if (stored == null) {
       return;
     }
+    diskWrittenBytes.increment((double) stored.getSizeBytes());
     runLocked(
         cleanup -> {
           if (entry.diskCopy != null || !entries.contains(entry)) {
@@ -475,19 +556,9 @@ public final class BlockCache implements AutoCloseable {
     if (disk.usedBytes <= disk.capacityBytes) {
       return;
     }
-    // Copies of blocks that are also in memory go first, so the two tiers add up.
-    List<CacheEntry> victims =
-        EvictionPolicy.listVictims(
-                entries.stream().filter(entry -> entry.diskCopy != null).toList(),
-                false,
-                sharedScanCount.get() > 0)
-            .stream()
-            .sorted()
-            .map(Victim::entry)
-            .sorted(Comparator.comparing(entry -> entry.block == null))
-            .toList();
-    for (CacheEntry entry : victims) {
-      if (disk.usedBytes > EVICTION_TARGET * disk.capacityBytes) {
+    for (CacheEntry entry :
+        policy.sortDiskVictims(entries.stream().filter(stored -> stored.diskCopy != null))) {
+      if (disk.usedBytes > DISK_EVICTION_TARGET * disk.capacityBytes) {
         removeDiskCopy(entry, cleanup);
       }
     }
@@ -518,7 +589,7 @@ public final class BlockCache implements AutoCloseable {
   }
 
   private static long getDiskCharge(long sizeBytes) {
-    return sizeBytes + DISK_PAGE_BYTES;
+    return sizeBytes + DiskTier.FILE_OVERHEAD_BYTES;
   }
 
   /** The size of one tier. Writers lock the cache. */

@@ -1,16 +1,19 @@
 package io.loglake.cache.block;
 
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A namespace of a {@link BlockCache} whose blocks are dropped together. */
 public final class BlockGroup {
   private static final int MAX_QUICK_FILE_BYTES = 1 << 20;
 
-  final ConcurrentHashMap<Object, CacheEntry> entries = new ConcurrentHashMap<>();
+  final ConcurrentHashMap<BlockKey, CacheEntry> entries = new ConcurrentHashMap<>();
   final Supplier<Retention> retention;
-  final ToLongFunction<Object> rebuildCostBytes;
+  final ToLongFunction<BlockKey> rebuildCostBytes;
+  final Predicate<BlockKey> isRare;
   volatile boolean isDropped;
 
   /** Why the blocks of a group are cached, in the order of eviction. */
@@ -25,26 +28,59 @@ public final class BlockGroup {
   /**
    * Creates an empty group.
    *
-   * @param rebuildCostBytes for the name of a block, the cost of building it again that does not
+   * @param rebuildCostBytes for the key of a block, the cost of building it again that does not
    *     depend on its size, as an equivalent size
+   * @param isRare whether a block belongs to a rare column
    */
-  public BlockGroup(Supplier<Retention> retention, ToLongFunction<Object> rebuildCostBytes) {
+  public BlockGroup(
+      Supplier<Retention> retention,
+      ToLongFunction<BlockKey> rebuildCostBytes,
+      Predicate<BlockKey> isRare) {
+    this.isRare = isRare;
     this.retention = retention;
     this.rebuildCostBytes = rebuildCostBytes;
   }
 
   public BlockGroup() {
-    this(() -> Retention.NORMAL, _ -> 0);
+    this(() -> Retention.NORMAL, _ -> 0, _ -> false);
   }
 
   /** Returns whether the block is in memory or on disk. */
-  public boolean contains(Object name) {
-    CacheEntry entry = entries.get(name);
-    return entry != null && (entry.block != null || entry.diskCopy != null);
+  public boolean contains(BlockKey key) {
+    CacheEntry entry = entries.get(key);
+    return entry != null && (entry.block != null || entry.isWritePending || entry.diskCopy != null);
   }
 
-  public boolean isInMemory(Object name) {
-    CacheEntry entry = entries.get(name);
+  public boolean isInSharedScan() {
+    return retention.get() == Retention.SHARED_SCAN;
+  }
+
+  public boolean isDropped() {
+    return isDropped;
+  }
+
+  /** Returns the header of a block that is in memory or on disk, without reading the block. */
+  public long @Nullable [] findHeader(BlockKey key) {
+    CacheEntry entry = entries.get(key);
+    Block block = entry == null ? null : entry.isWritePending ? entry.evictedBlock : entry.block;
+    StoredBlock stored = entry == null ? null : entry.diskCopy;
+    return block != null ? block.header : stored != null ? stored.header() : null;
+  }
+
+  /** Returns whether the block was cached recently and is now in neither tier. */
+  public boolean wasEvicted(BlockKey key) {
+    CacheEntry entry = entries.get(key);
+    return entry != null && entry.sizeBytes > 0 && !contains(key);
+  }
+
+  /** Returns whether the block has had several recent requests. */
+  public boolean isReused(BlockKey key) {
+    CacheEntry entry = entries.get(key);
+    return entry != null && entry.score >= EvictionPolicy.MIN_REUSED_SCORE;
+  }
+
+  public boolean isInMemory(BlockKey key) {
+    CacheEntry entry = entries.get(key);
     return entry != null && entry.block != null;
   }
 
@@ -52,8 +88,8 @@ public final class BlockGroup {
    * Returns whether the block is in memory, or is a file that takes less time to read than a remote
    * request.
    */
-  public boolean isQuickToRead(Object name) {
-    CacheEntry entry = entries.get(name);
+  public boolean isQuickToRead(BlockKey key) {
+    CacheEntry entry = entries.get(key);
     return entry != null
         && (entry.block != null
             || (entry.diskCopy != null && entry.sizeBytes <= MAX_QUICK_FILE_BYTES));
@@ -61,9 +97,22 @@ public final class BlockGroup {
 
   /** Returns the size of the blocks that are in memory or on disk. */
   public long getSizeBytes() {
+    return getSizeBytes(0);
+  }
+
+  /** Returns the size of the cached blocks whose score is at least {@code minScore}. */
+  public long getSizeBytes(float minScore) {
     return entries.values().stream()
-        .filter(entry -> contains(entry.name))
+        .filter(entry -> entry.score >= minScore && contains(entry.key))
         .mapToLong(entry -> entry.sizeBytes)
         .sum();
+  }
+
+  /** Raises the score of the block {@code key}, if it is cached, to {@code minScore}. */
+  public void raiseScore(BlockKey key, float minScore) {
+    CacheEntry entry = entries.get(key);
+    if (entry != null && entry.score < minScore && contains(key)) {
+      entry.score = minScore;
+    }
   }
 }

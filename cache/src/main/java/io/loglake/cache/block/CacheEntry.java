@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CacheEntry {
   final BlockGroup group;
-  final Object name;
+  final BlockKey key;
   volatile @Nullable Block block;
 
   /**
@@ -19,11 +19,36 @@ final class CacheEntry {
   volatile @Nullable StoredBlock diskCopy;
   volatile long sizeBytes;
 
+  /** The last result of {@link BlockGroup#rebuildCostBytes}. */
+  volatile long rebuildCostBytes;
+
   /** The exponentially decayed number of requests. Concurrent updates may be lost. */
   float score;
 
-  CacheEntry(BlockGroup group, Object name) {
+  /**
+   * Counts the requests of a block that is not reused, with a longer half-life and equal weights.
+   */
+  float slowScore;
+
+  /** Whether the block goes to disk when it leaves the memory. */
+  volatile boolean isPlannedForDisk;
+
+  /** Whether {@link #evictedBlock} is referenced until its file has been written. */
+  volatile boolean isWritePending;
+
+  CacheEntry(BlockGroup group, BlockKey key) {
     this.group = group;
-    this.name = name;
+    this.key = key;
+  }
+
+  /** Counts one request of weight {@code addedScore}, unless that is 0. */
+  void addScore(float addedScore) {
+    if (addedScore > 0 && score < EvictionPolicy.MIN_REUSED_SCORE) {
+      slowScore++;
+      if (group.isRare.test(key)) {
+        return;
+      }
+    }
+    score += addedScore;
   }
 }

@@ -36,6 +36,9 @@ final class DiskTier {
   /** Small enough that the checksum reads a chunk from the CPU cache. */
   private static final int CHUNK_BYTES = 256 << 10;
 
+  /** The disk space that a file is charged for beyond its size. */
+  static final int FILE_OVERHEAD_BYTES = 4096;
+
   private final Path directory;
   private final Set<String> unclaimedFileNames = ConcurrentHashMap.newKeySet();
 

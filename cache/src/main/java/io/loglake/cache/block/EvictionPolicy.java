@@ -1,37 +1,50 @@
 package io.loglake.cache.block;
 
 import io.loglake.cache.block.BlockGroup.Retention;
+import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
- * Ranks blocks for eviction: standby blocks first, then those that were requested once, so that a
- * one-off scan does not displace the working set, and then those that save the least work per byte.
+ * Gives each block a value, which has three ranges. The highest is for reused blocks, by the work
+ * that they save per byte. Blocks that were requested once follow, so a one-off scan does not
+ * displace the working set. The lowest is for blocks that only scans with rare columns read.
+ *
+ * @param hasSharedScans whether passes lately shared their loads
  */
-final class EvictionPolicy {
+record EvictionPolicy(boolean hasSharedScans) {
   static final float MIN_REUSED_SCORE = 2;
+
+  /** A block reaches this score about four minutes after a single request. */
+  static final float MAX_IDLE_SCORE = 0.05f;
+
+  /** A wide column ranks below any block that was requested in the last minute. */
+  private static final float MAX_WIDE_SCORE = 0.4f;
 
   /** The fixed cost of reading a file, as an equivalent size. */
   private static final int DISK_READ_COST_BYTES = 64 << 10;
 
-  /**
-   * A shared scan loads a block once however many queries read it, so requests beyond about one in
-   * every pass add nothing to its value.
-   */
-  private static final float MAX_SHARED_SCORE = 8;
+  /** The limit of the score in shared scans, where a pass loads a block once for all requests. */
+  private static final float MAX_SHARED_SCORE = 12;
 
-  /**
-   * A small index that many scans of one pass read saves time even if it is evicted after the pass.
-   */
-  private static final float MIN_PASS_INDEX_SCORE = 16;
+  /** An index is expected to save each scan this share of the cost of loading a column. */
+  private static final double INDEX_SAVING_SHARE = 0.03;
 
-  private static final double MIN_PASS_INDEX_VALUE = 16 * MAX_SHARED_SCORE;
+  /** A block replaces one on disk only at this multiple of its value, so noise causes no writes. */
+  private static final double DISK_HYSTERESIS = 1.5;
 
-  private EvictionPolicy() {}
+  /** The share of a tier that is planned. The rest is for new blocks. */
+  private static final double PLANNED_SHARE = 0.95;
+
+  /** During shared scans, the rest of the memory holds the shards of the open passes. */
+  private static final double RESIDENT_SHARE = 0.6;
 
   /** A candidate for eviction. The least one is evicted first. */
   record Victim(CacheEntry entry, Retention retention, double value) implements Comparable<Victim> {
@@ -43,71 +56,130 @@ final class EvictionPolicy {
     }
   }
 
-  /**
-   * Ranks {@code candidates} for eviction. {@code movesToDisk} says whether a miss would read a
-   * file or build the block again.
-   */
-  static List<Victim> listVictims(
-      Collection<CacheEntry> candidates, boolean movesToDisk, boolean hasSharedScans) {
-    float maxScore = hasSharedScans ? MAX_SHARED_SCORE : Float.MAX_VALUE;
+  List<Victim> listMemoryVictims(Collection<CacheEntry> candidates) {
     Map<BlockGroup, Retention> retentionByGroup = new IdentityHashMap<>();
     List<Victim> victims = new ArrayList<>(candidates.size());
     for (CacheEntry entry : candidates) {
-      Retention groupRetention =
+      Retention retention =
           retentionByGroup.computeIfAbsent(entry.group, group -> group.retention.get());
-      long fixedCostBytes =
-          movesToDisk ? DISK_READ_COST_BYTES : entry.group.rebuildCostBytes.applyAsLong(entry.name);
+      boolean isOfOtherScan = entry.score <= MAX_WIDE_SCORE || entry.key.isWide();
       victims.add(
           new Victim(
               entry,
-              getRetention(entry, groupRetention),
-              computeValue(entry, maxScore, fixedCostBytes)));
+              retention == Retention.SHARED_SCAN && isOfOtherScan ? Retention.NORMAL : retention,
+              entry.isPlannedForDisk
+                  ? computeValue(entry, DISK_READ_COST_BYTES)
+                  : computeRebuildValue(entry)));
     }
     return victims;
   }
 
-  /** Returns the value of the best entry that does not fit in {@code capacityBytes}, or 0. */
-  static double findMarginalValue(Collection<CacheEntry> entries, double capacityBytes) {
-    double freeBytes = capacityBytes;
-    for (Victim block :
+  /** Returns {@code candidates} in the order in which their files are deleted. */
+  List<CacheEntry> sortDiskVictims(Stream<CacheEntry> candidates) {
+    return sortEntries(candidates, this::computeRebuildValue).stream()
+        .sorted(
+            Comparator.comparing((CacheEntry entry) -> entry.isPlannedForDisk)
+                .thenComparing(entry -> entry.block == null))
+        .toList();
+  }
+
+  /**
+   * Selects the best blocks that fit both tiers together, and plans the disk tier for those that
+   * cost least to read from it. A scan that cycles over more data than that then finds the same
+   * files in every cycle, and writes none.
+   *
+   * @return the value of the best block that does not fit, or 0
+   */
+  double planTiers(List<CacheEntry> entries, long memoryBytes, long diskBytes) {
+    List<CacheEntry> kept =
         entries.stream()
-            .filter(entry -> entry.group.retention.get() != Retention.STANDBY)
-            .map(entry -> new Victim(entry, Retention.NORMAL, computeRebuildValue(entry)))
-            .sorted(Comparator.reverseOrder())
-            .toList()) {
-      freeBytes -= (double) block.entry.sizeBytes;
-      if (freeBytes < 0) {
-        return block.value;
-      }
+            .filter(
+                entry ->
+                    entry.sizeBytes > 0
+                        && !entry.key.isWide()
+                        && entry.group.retention.get() != Retention.STANDBY)
+            .toList();
+    double plannedDiskBytes = PLANNED_SHARE * diskBytes;
+    double marginalValue = 0;
+    double capacityBytes =
+        (hasSharedScans ? RESIDENT_SHARE : PLANNED_SHARE) * memoryBytes + plannedDiskBytes;
+    if (countFitting(kept, capacityBytes, BlockCache.ENTRY_OVERHEAD_BYTES) < kept.size()) {
+      kept.forEach(
+          entry -> entry.rebuildCostBytes = entry.group.rebuildCostBytes.applyAsLong(entry.key));
+      kept =
+          sortEntries(kept.stream(), entry -> -computeRebuildValue(entry) * getHysteresis(entry));
+      int keptCount = countFitting(kept, capacityBytes, BlockCache.ENTRY_OVERHEAD_BYTES);
+      marginalValue = keptCount < kept.size() ? computeRebuildValue(kept.get(keptCount)) : 0;
+      kept = kept.subList(0, keptCount);
     }
-    return 0;
+    if (countFitting(kept, plannedDiskBytes, DiskTier.FILE_OVERHEAD_BYTES) < kept.size()) {
+      kept =
+          sortEntries(
+              kept.stream(),
+              entry -> computeValue(entry, DISK_READ_COST_BYTES) / getHysteresis(entry));
+      kept = kept.subList(0, countFitting(kept, plannedDiskBytes, DiskTier.FILE_OVERHEAD_BYTES));
+    }
+    Set<CacheEntry> planned = new ReferenceOpenHashSet<>(kept);
+    entries.forEach(entry -> entry.isPlannedForDisk = planned.contains(entry));
+    return marginalValue;
   }
 
   /** Returns whether an evicted index would stay cached, or would save time within one pass. */
-  static boolean isWorthRebuilding(CacheEntry entry, double marginalValue) {
-    double value = computeRebuildValue(entry);
-    return value > marginalValue
-        || (entry.score >= MIN_PASS_INDEX_SCORE && value >= MIN_PASS_INDEX_VALUE);
+  boolean isWorthRebuilding(CacheEntry entry, double marginalValue) {
+    double scansPerPass = entry.score / MAX_SHARED_SCORE;
+    return computeRebuildValue(entry) > DISK_HYSTERESIS * marginalValue
+        || scansPerPass
+                * INDEX_SAVING_SHARE
+                * entry.group.rebuildCostBytes.applyAsLong(BlockKey.Structure.TIMES)
+            > entry.rebuildCostBytes;
   }
 
-  static double computeRebuildValue(CacheEntry entry) {
-    return computeValue(
-        entry, MAX_SHARED_SCORE, entry.group.rebuildCostBytes.applyAsLong(entry.name));
+  private double computeRebuildValue(CacheEntry entry) {
+    return computeValue(entry, entry.rebuildCostBytes);
   }
 
-  /** A block that was requested once belongs to a one-off scan, whatever else reads its shard. */
-  static Retention getRetention(CacheEntry entry, Retention retention) {
-    return retention == Retention.SHARED_SCAN && entry.score < MIN_REUSED_SCORE
-        ? Retention.NORMAL
-        : retention;
-  }
-
-  /** Returns the work that a block saves per byte; below {@link #MIN_REUSED_SCORE}, its score. */
-  private static double computeValue(CacheEntry entry, float maxScore, long fixedCostBytes) {
-    float score = Math.min(entry.score, maxScore);
-    return score < MIN_REUSED_SCORE
+  private double computeValue(CacheEntry entry, long fixedCostBytes) {
+    float score = entry.key.isWide() ? Math.min(entry.score, MAX_WIDE_SCORE) : entry.score;
+    double costPerByte =
+        1 + (double) fixedCostBytes / (entry.sizeBytes + BlockCache.ENTRY_OVERHEAD_BYTES);
+    if (score < MAX_IDLE_SCORE) {
+      return saturate(entry.slowScore * costPerByte, MAX_IDLE_SCORE);
+    }
+    // Most indexes are built only for queries that repeat.
+    return score < (entry.key instanceof BlockKey.Index ? 0 : MIN_REUSED_SCORE)
         ? score
-        : score
-            * (1 + (double) fixedCostBytes / (entry.sizeBytes + BlockCache.ENTRY_OVERHEAD_BYTES));
+        : MIN_REUSED_SCORE
+            + costPerByte * (hasSharedScans ? saturate(score, MAX_SHARED_SCORE) : score);
+  }
+
+  /** Is about {@code value} if that is small, and increases toward {@code limit}. */
+  private static double saturate(double value, double limit) {
+    return value * limit / (value + limit);
+  }
+
+  private static double getHysteresis(CacheEntry entry) {
+    return entry.diskCopy != null ? DISK_HYSTERESIS : 1;
+  }
+
+  /** Computes each value once, because scores change concurrently. */
+  private static List<CacheEntry> sortEntries(
+      Stream<CacheEntry> entries, ToDoubleFunction<CacheEntry> value) {
+    return entries
+        .map(entry -> new Victim(entry, Retention.NORMAL, value.applyAsDouble(entry)))
+        .sorted()
+        .map(Victim::entry)
+        .toList();
+  }
+
+  private static int countFitting(
+      List<CacheEntry> entries, double capacityBytes, int overheadBytes) {
+    long sizeBytes = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      sizeBytes += entries.get(index).sizeBytes + overheadBytes;
+      if (sizeBytes > capacityBytes) {
+        return index;
+      }
+    }
+    return entries.size();
   }
 }

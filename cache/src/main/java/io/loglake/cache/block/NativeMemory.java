@@ -41,6 +41,26 @@ public final class NativeMemory {
     return getLong(bitmap, word) >>> bitIndex | getLong(bitmap, word + 1) << 1 << ~bitIndex;
   }
 
+  public static boolean areEqual(long left, long right, int length) {
+    return MemorySegment.mismatch(ALL, left, left + length, ALL, right, right + length) < 0;
+  }
+
+  public static void setByte(long array, long index, int value) {
+    ALL.set(ValueLayout.JAVA_BYTE, array + index, (byte) value);
+  }
+
+  public static void setInt(long array, long index, int value) {
+    ALL.set(ValueLayout.JAVA_INT_UNALIGNED, array + 4 * index, value);
+  }
+
+  public static void setLong(long array, long index, long value) {
+    ALL.set(ValueLayout.JAVA_LONG_UNALIGNED, array + 8 * index, value);
+  }
+
+  public static void setBytes(long address, byte[] source, int sourceOffset, int length) {
+    MemorySegment.copy(source, sourceOffset, ALL, ValueLayout.JAVA_BYTE, address, length);
+  }
+
   public static void copyBytes(long address, byte[] target, int targetOffset, int length) {
     MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, target, targetOffset, length);
   }

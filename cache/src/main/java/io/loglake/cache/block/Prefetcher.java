@@ -49,6 +49,15 @@ public final class Prefetcher {
     count = 0;
   }
 
+  /** Loads the elements at {@code indexes[0..count)} of {@code array}. */
+  public static void loadInts(int[] array, int[] indexes, int count) {
+    int sum = 0;
+    for (int position = 0; position < count; position++) {
+      sum += array[indexes[position]];
+    }
+    keepLoads(sum);
+  }
+
   /** Loads the elements at {@code indexes[from..to)} of a native array. */
   public void loadElements(long array, int elementBytes, int[] indexes, int from, int to) {
     int sum = 0;

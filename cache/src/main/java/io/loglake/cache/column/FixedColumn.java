@@ -3,81 +3,71 @@ package io.loglake.cache.column;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.CodeMatcher;
 import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.block.PackedArray;
 import io.loglake.cache.block.Prefetcher;
+import io.loglake.cache.dictionary.ValueDictionary;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
- * Fixed-width values as unsigned integers of 1, 2, 4 or 8 bytes in which 0 is NULL: dictionary
- * codes, or offsets from a base value. A run in which all rows are equal stores one value; the
- * other runs store one entry per row or, in a mostly NULL column, per non-NULL row. Entries that
- * are codes may be {@link PackedCodes}.
+ * Fixed-width values as packed unsigned integers in which 0 is NULL: dictionary codes, or offsets
+ * from a base value. A constant run stores one value; the other runs store one entry per row or, in
+ * a sparse column, per non-NULL row. A flat column has no constant runs, so the index of an entry
+ * is its row.
  */
 public final class FixedColumn implements CachedColumn {
+  /** Header fields. The last is followed by the {@link CodeSample} of a coded column. */
+  static final int IS_CODED = 1;
+
+  private static final int IS_SPARSE = 2;
+  private static final int IS_FLAT = 3;
+  private static final int BASE = 4;
+  private static final int ENTRY_COUNT = 5;
+  private static final int ENTRY_BITS = 6;
+  private static final int RUN_VALUE_BITS = 7;
+
   private final DataType type;
   private final ValueDictionary dictionary;
   private final boolean isCoded;
   private final boolean isSparse;
-  private final int width;
+  private final int runValueBits;
+  private final long runValueMask;
   private final int entryBits;
   private final long entryMask;
   private final long base;
   private final int entryCount;
   private final long runValues;
   private final long firstEntries;
+  private final int firstEntryStride;
   private final long entries;
   private final long entryOffsets;
 
-  public FixedColumn(Block block, DataType type, ValueDictionary dictionary) {
+  FixedColumn(Block block, DataType type, ValueDictionary dictionary, Runs runs) {
     this.type = type;
     this.dictionary = dictionary;
-    isCoded = block.getHeader(1) != 0;
-    isSparse = block.getHeader(2) != 0;
-    width = (int) block.getHeader(3);
-    base = block.getHeader(4);
-    entryCount = (int) block.getHeader(5);
-    entryBits = (int) block.getHeader(6);
+    isCoded = block.getHeader(IS_CODED) != 0;
+    isSparse = block.getHeader(IS_SPARSE) != 0;
+    base = block.getHeader(BASE);
+    entryCount = (int) block.getHeader(ENTRY_COUNT);
+    entryBits = (int) block.getHeader(ENTRY_BITS);
+    // A shift by -n is one by 64 - n, and leaves the lowest n bits.
     entryMask = -1L >>> -entryBits;
+    runValueBits = (int) block.getHeader(RUN_VALUE_BITS);
+    runValueMask = -1L >>> -runValueBits;
     runValues = block.getSection(0);
-    firstEntries = block.getSection(1);
+    boolean isFlat = block.getHeader(IS_FLAT) != 0;
+    firstEntries = isFlat ? runs.getStartsAddress() : block.getSection(1);
+    firstEntryStride = isFlat ? Runs.RECORD_BYTES : Integer.BYTES;
     entries = block.getSection(2);
     entryOffsets = block.getSection(3);
   }
 
-  /**
-   * How the integers of a block are stored: {@code width} bytes a run, {@code entryBits} an entry.
-   */
-  record Layout(boolean isCoded, boolean isSparse, int width, int entryBits, long base) {}
-
-  /** {@code firstEntries} has an index for each run, followed by the number of {@code entries}. */
-  static Block createBlock(
-      Layout layout,
-      long[] runValues,
-      int[] firstEntries,
-      MemorySegment entries,
-      char[] entryOffsets) {
-    int entryCount = firstEntries[runValues.length];
-    PackedIntegers packedRunValues = new PackedIntegers(layout.width, runValues.length);
-    packedRunValues.addValues(runValues, runValues.length);
-    return Block.create(
-        new long[] {
-          ColumnCodec.FIXED,
-          layout.isCoded ? 1 : 0,
-          layout.isSparse ? 1 : 0,
-          layout.width,
-          layout.base,
-          entryCount,
-          layout.entryBits
-        },
-        packedRunValues.toSegment(),
-        MemorySegment.ofArray(entryCount == 0 ? new int[0] : firstEntries),
-        entries,
-        MemorySegment.ofArray(entryOffsets));
+  static long[] getCodeSample(long[] header) {
+    return Arrays.copyOfRange(header, RUN_VALUE_BITS + 1, header.length);
   }
 
   /**
@@ -103,7 +93,9 @@ public final class FixedColumn implements CachedColumn {
 
   /** Returns the index of the first entry of {@code run}; a constant run has no entry. */
   public int getFirstEntry(int run) {
-    return entryCount == 0 ? 0 : NativeMemory.getInt(firstEntries, run);
+    return entryCount == 0
+        ? 0
+        : NativeMemory.getInt(firstEntries + (long) firstEntryStride * run, 0);
   }
 
   public boolean isConstant(int run) {
@@ -112,11 +104,20 @@ public final class FixedColumn implements CachedColumn {
 
   /** Returns the stored integer of a constant run. */
   public long getRunValue(int run) {
-    return NativeMemory.getUnsigned(runValues, width, run);
+    return PackedCodes.readWord(runValues, runValueBits, run) & runValueMask;
   }
 
   public long getEntry(int entry) {
     return PackedCodes.readWord(entries, entryBits, entry) & entryMask;
+  }
+
+  public PackedArray getEntries() {
+    return new PackedArray(entries, entryBits);
+  }
+
+  /** Returns {@link #getRunValue} of each run. In a sparse column it is 0 for the mixed runs. */
+  public PackedArray getRunValues() {
+    return new PackedArray(runValues, runValueBits);
   }
 
   /** Returns the offset within its run of an entry of a sparse column. */
@@ -127,26 +128,6 @@ public final class FixedColumn implements CachedColumn {
   /** Returns what to add to a stored integer other than 0 of a column without codes. */
   public long getBase() {
     return base;
-  }
-
-  /**
-   * Returns a bit for each of 64 rows from {@code offset} of {@code run} that has {@code code}.
-   * Bits past the end of the run are unspecified.
-   */
-  public long matchCode(int run, int offset, int code) {
-    if (isConstant(run)) {
-      return getRunValue(run) == code ? -1 : 0;
-    }
-    int entry = getFirstEntry(run) + offset;
-    if (isPacked()) {
-      return PackedCodes.matchCodes(
-          entries, entryBits, entry, Math.min(Long.SIZE, getFirstEntry(run + 1) - entry), code);
-    }
-    long address = entries + (long) width * entry;
-    if (width == 1) {
-      return code > 0xff ? 0 : CodeMatcher.matchBytes(address, code);
-    }
-    return CodeMatcher.matchShorts(address, code);
   }
 
   /** Adds the entries of {@code run}. */
@@ -161,9 +142,9 @@ public final class FixedColumn implements CachedColumn {
 
   /** Loads the values and entry indexes of the runs of {@code ranges} into the CPU cache. */
   public void prefetchRunValues(RowRanges ranges, Prefetcher prefetcher) {
-    ranges.prefetchRunElements(runValues, width, prefetcher);
+    ranges.prefetchRunElements(runValues, runValueBits, prefetcher);
     if (entryCount > 0) {
-      ranges.prefetchRunElements(firstEntries, Integer.BYTES, prefetcher);
+      ranges.prefetchRunElements(firstEntries, Byte.SIZE * firstEntryStride, prefetcher);
     }
   }
 
@@ -187,11 +168,11 @@ public final class FixedColumn implements CachedColumn {
         (entryBits * count >>> 3) + (isPacked() ? Long.BYTES : 0));
   }
 
-  /** Copies {@code count} entries of a coded column. May overwrite up to 64 more elements. */
+  /** Copies {@code count} codes of up to 16 bits. May overwrite up to 64 more elements. */
   public void copyCodes(int firstEntry, int count, char[] target, int position) {
     if (isPacked()) {
       PackedCodes.copyCodes(entries, entryBits, firstEntry, count, target, position);
-    } else if (width == 2) {
+    } else if (entryBits == Character.SIZE) {
       CodeMatcher.copyShorts(entries + 2L * firstEntry, count, target, position);
     } else {
       for (int index = 0; index < count; index++) {
@@ -201,7 +182,7 @@ public final class FixedColumn implements CachedColumn {
   }
 
   private boolean isPacked() {
-    return entryBits % Byte.SIZE != 0;
+    return entryBits != Byte.SIZE && entryBits != Character.SIZE;
   }
 
   /** Copies the codes of {@code length} rows from {@code offset} of {@code run}. */
@@ -212,7 +193,7 @@ public final class FixedColumn implements CachedColumn {
       for (int index = 0, first = getFirstEntry(run) + offset; index < length; index++) {
         target[position + index] = (int) getEntry(first + index);
       }
-    } else if (width == 1) {
+    } else if (entryBits == Byte.SIZE) {
       long source = entries + getFirstEntry(run) + offset;
       for (int index = 0; index < length; index++) {
         target[position + index] = NativeMemory.getUnsignedByte(source, index);
@@ -265,6 +246,19 @@ public final class FixedColumn implements CachedColumn {
     for (int range = 0, position = 0; position < rowCount; position += ranges.getLength(range++)) {
       readStored(
           ranges.getRun(range), ranges.getOffset(range), ranges.getLength(range), values, position);
+    }
+    return decodeStored(values);
+  }
+
+  /** Returns the values of the stored integers {@code values}, which it overwrites. */
+  public ColumnVector decodeStored(long[] values) {
+    int rowCount = values.length;
+    if (isCoded) {
+      int[] codes = new int[rowCount];
+      for (int position = 0; position < rowCount; position++) {
+        codes[position] = (int) values[position];
+      }
+      return dictionary.decodeCodes(codes, rowCount);
     }
     boolean[] nulls = new boolean[rowCount];
     boolean hasNull = false;

@@ -1,48 +1,112 @@
 package io.loglake.cache.column;
 
+import io.loglake.cache.block.NativeArray;
+import io.loglake.cache.block.NativeMemory;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.util.Arrays;
+import java.lang.foreign.ValueLayout;
 
-/** A growing array of unsigned little-endian integers of 1 to 8 bytes. */
-final class PackedIntegers {
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+/**
+ * A growing array in native memory of unsigned integers of 1 to 32 bits, or 64, without gaps, from
+ * the lowest bit.
+ */
+final class PackedIntegers implements AutoCloseable {
+  /** This many bits fit a word that starts at any bit of a byte. */
+  private static final int MAX_GROUP_BITS = 56;
 
-  private final int width;
-  private byte[] bytes;
+  private final int bits;
+  private final int expectedSize;
+  private final NativeArray bytes = new NativeArray();
   private int size;
 
-  PackedIntegers(int width, int expectedSize) {
-    this.width = width;
-    bytes = new byte[Math.multiplyExact(width, expectedSize) + Long.BYTES];
+  PackedIntegers(int bits, int expectedSize) {
+    this.bits = bits;
+    this.expectedSize = expectedSize;
+  }
+
+  /** Returns the least size that holds every unsigned integer up to {@code maxValue}. */
+  static int computeBits(long maxValue) {
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(maxValue | 1);
+    return bits > Integer.SIZE ? Long.SIZE : bits;
   }
 
   int size() {
     return size;
   }
 
-  void addValues(long[] values, int count) {
-    addDifferences(values, 0, count, 0);
+  /** Adds the unsigned {@code values[0..count)}, or as many pairs of halves for 64 bits. */
+  void addInts(int[] values, int count) {
+    reserveValues(count);
+    if (bits % Integer.SIZE == 0) {
+      MemorySegment.copy(
+          values,
+          0,
+          bytes.asSegment(),
+          ValueLayout.JAVA_INT,
+          getSizeBytes(),
+          bits / Integer.SIZE * count);
+      size += count;
+      return;
+    }
+    int groupSize = 4 * bits <= MAX_GROUP_BITS ? 4 : 2 * bits <= MAX_GROUP_BITS ? 2 : 1;
+    appendGroups(values, 0, count & -groupSize, groupSize);
+    appendGroups(values, count & -groupSize, count, 1);
   }
 
-  /** Adds {@code values[start..end)}, each minus {@code base}. */
-  void addDifferences(long[] values, int start, int end, long base) {
-    int capacity = Math.multiplyExact(width, size + end - start) + Long.BYTES;
-    if (capacity > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(capacity, 2 * bytes.length));
+  /** Adds {@code count} integers of {@code width} ints each, and may overwrite them. */
+  void addIntegers(int[] halves, int width, int count) {
+    for (int index = 0; width > 1 && bits < Long.SIZE && index < count; index++) {
+      halves[index] = halves[width * index];
     }
-    byte[] target = bytes;
-    // Each store overwrites the unused bytes of the one before.
-    for (int index = start, offset = width * size; index < end; index++, offset += width) {
-      LONGS.set(target, offset, values[index] - base);
+    addInts(halves, count);
+  }
+
+  long getSizeBytes() {
+    return Math.ceilDiv((long) bits * size, Byte.SIZE);
+  }
+
+  /** Returns the content of a section. It is valid until the next change. */
+  MemorySegment asSegment() {
+    return bytes.asSegment().asSlice(0, getSizeBytes());
+  }
+
+  @Override
+  public void close() {
+    bytes.close();
+  }
+
+  private void reserveValues(int count) {
+    long requiredBytes =
+        (long) bits * Math.max(expectedSize, size + count) / Byte.SIZE + Long.BYTES;
+    if (requiredBytes > bytes.getSizeBytes()) {
+      bytes.resize(Math.max(requiredBytes, 2 * bytes.getSizeBytes()));
+    }
+  }
+
+  /** Stores a whole word for each group of values, and advances by its complete bytes. */
+  private void appendGroups(int[] values, int start, int end, int groupSize) {
+    int valueBits = bits;
+    int groupBits = groupSize * valueBits;
+    long address = bytes.getAddress() + ((long) valueBits * size >>> 3);
+    int usedBits = valueBits * size & 7;
+    long word = NativeMemory.getUnsignedByte(address, 0) & ~(-1 << usedBits);
+    for (int index = start; index < end; index += groupSize) {
+      long group;
+      if (groupSize == 4) {
+        group =
+            (long) (values[index + 3] << valueBits | values[index + 2]) << 2 * valueBits
+                | (values[index + 1] << valueBits | values[index]);
+      } else if (groupSize == 2) {
+        group = (long) values[index + 1] << valueBits | values[index];
+      } else {
+        group = Integer.toUnsignedLong(values[index]);
+      }
+      word |= group << usedBits;
+      NativeMemory.setLong(address, 0, word);
+      usedBits += groupBits;
+      address += usedBits >>> 3;
+      word >>>= usedBits & ~7;
+      usedBits &= 7;
     }
     size += end - start;
-  }
-
-  MemorySegment toSegment() {
-    return MemorySegment.ofArray(bytes).asSlice(0, (long) width * size);
   }
 }

@@ -1,100 +1,258 @@
 package io.loglake.cache.column;
 
 import io.loglake.cache.block.Block;
+import io.loglake.cache.block.ChangeBitmap;
 import io.loglake.cache.block.NativeMemory;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import io.loglake.cache.block.PackedArray;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The cached form of a {@link RowMapping}. Each run is a list of extents, which are rows at
- * adjacent positions. An extent is two variable-length integers: its distance from the end of the
- * previous extent of the run, in zigzag form, and its length.
+ * The position of each row of a segment in an input, as a list of extents: rows at adjacent
+ * positions, in any number of runs. A bitmap marks the first row of each extent, and a packed array
+ * has its <i>distance</i>, the position minus the row.
  */
-final class RowExtents {
-  private static final int DIGIT_BITS = 7;
-  private static final int CONTINUATION_BIT = 1 << DIGIT_BITS;
+public final class RowExtents {
+  /** The block counts the extents before every so many words of the bitmap. */
+  private static final int WORDS_PER_RANK = 8;
 
-  private static final int MAX_EXTENT_BYTES = 8;
+  private final int extentCount;
+  private final int minDistance;
+  private final long startBits;
+  private final long ranks;
+  private final PackedArray distances;
 
-  private long address;
-
-  private RowExtents(long address) {
-    this.address = address;
+  /** Without a {@code block}, each row is at its own position. */
+  public RowExtents(@Nullable Block block) {
+    extentCount = block == null ? 1 : (int) block.getHeader(0);
+    minDistance = block == null ? 0 : (int) block.getHeader(1);
+    startBits = block == null ? 0 : block.getSection(0);
+    ranks = block == null ? 0 : block.getSection(1);
+    distances =
+        block == null
+            ? new PackedArray(0, 0)
+            : new PackedArray(block.getSection(2), (int) block.getHeader(2));
   }
 
-  static Block encode(RowMapping rows) {
-    int[] firstBytes = new int[rows.runCount + 1];
-    byte[] bytes = new byte[MAX_EXTENT_BYTES * rows.runCount + rows.entries.length];
-    for (int run = 0; run < rows.runCount; run++) {
-      int maxExtentCount = rows.isContiguous(run) ? 1 : rows.getLength(run);
-      bytes = ByteArrays.grow(bytes, firstBytes[run] + MAX_EXTENT_BYTES * maxExtentCount);
-      firstBytes[run + 1] = encodeRun(rows, run, bytes, firstBytes[run]);
+  /** Returns the positions of the rows of {@code ranges}. */
+  public int[] readPositions(Runs runs, RowRanges ranges) {
+    int[] positions = new int[ranges.getRowCount()];
+    for (int range = 0, count = 0; count < positions.length; ) {
+      int firstRow = runs.getStart(ranges.getRun(range)) + ranges.getOffset(range);
+      int length = ranges.getLength(range++);
+      while (count + length < positions.length
+          && runs.getStart(ranges.getRun(range)) + ranges.getOffset(range) == firstRow + length) {
+        length += ranges.getLength(range++);
+      }
+      copyPositions(firstRow, length, positions, count);
+      count += length;
     }
-    return Block.create(
-        new long[0],
-        MemorySegment.ofArray(firstBytes),
-        MemorySegment.ofArray(bytes).asSlice(0, firstBytes[rows.runCount]));
+    return positions;
   }
 
-  /** Returns the position of the first row of {@code run} if it is one extent, and else -1. */
-  static int findContiguousStart(Block block, int run, int runLength) {
-    RowExtents extents =
-        new RowExtents(block.getSection(1) + NativeMemory.getInt(block.getSection(0), run));
-    int position = extents.readInteger() >>> 1;
-    return extents.readInteger() == runLength ? position : -1;
-  }
-
-  /** Writes the position of each row of {@code run} to {@code positions}. */
-  static void decodeRun(Block block, int run, int[] positions) {
-    RowExtents extents =
-        new RowExtents(block.getSection(1) + NativeMemory.getInt(block.getSection(0), run));
-    long endAddress = block.getSection(1) + NativeMemory.getInt(block.getSection(0), run + 1);
-    for (int offset = 0, position = 0; extents.address < endAddress; ) {
-      int zigzag = extents.readInteger();
-      position += (zigzag >>> 1) ^ -(zigzag & 1);
-      for (int end = offset + extents.readInteger(); offset < end; offset++) {
-        positions[offset] = position++;
+  /**
+   * Writes the positions of {@code count} rows from {@code firstRow} to {@code target} at {@code
+   * start}.
+   */
+  void copyPositions(int firstRow, int count, int[] target, int start) {
+    int extent = count == 0 ? 0 : findExtent(firstRow);
+    int shift = start - firstRow;
+    for (int row = firstRow, end; row < firstRow + count; row = end) {
+      end = findExtentEnd(row, firstRow + count);
+      int distance = getDistance(extent++);
+      for (int next = row; next < end; next++) {
+        target[next + shift] = next + distance;
       }
     }
   }
 
-  /** As the methods below, writes to {@code bytes} at {@code offset} and returns the end. */
-  private static int encodeRun(RowMapping rows, int run, byte[] bytes, int offset) {
-    if (rows.isContiguous(run)) {
-      return writeExtent(rows.firstPositions[run], rows.getLength(run), bytes, offset);
-    }
-    int[] positions = rows.entries;
-    for (int entry = rows.firstEntries[run], end = rows.firstEntries[run + 1], previousEnd = 0;
-        entry < end; ) {
-      int start = entry++;
-      while (entry < end && positions[entry] == positions[entry - 1] + 1) {
-        entry++;
+  /**
+   * Lists the extents of {@code count} rows from {@code firstRow}, and returns their number. Writes
+   * the offset of each among these rows and then {@code count} to {@code starts}, and its position
+   * minus that offset to {@code shifts}.
+   */
+  int listExtents(int firstRow, int count, int[] starts, int[] shifts) {
+    int listedCount = 1;
+    shifts[0] = 0;
+    if (extentCount > 1) {
+      for (int offset = 1; offset < count; offset += Long.SIZE) {
+        long bits =
+            NativeMemory.getBits(startBits, firstRow + offset)
+                & -1L >>> Math.max(0, offset + Long.SIZE - count);
+        for (; bits != 0; bits &= bits - 1) {
+          starts[listedCount++] = offset + Long.numberOfTrailingZeros(bits);
+        }
       }
-      offset = writeExtent(positions[start] - previousEnd, entry - start, bytes, offset);
-      previousEnd = positions[entry - 1] + 1;
+      distances.unpackElements(findExtent(firstRow), listedCount, shifts);
     }
-    return offset;
+    for (int index = 0; index < listedCount; index++) {
+      shifts[index] += minDistance + firstRow;
+    }
+    starts[listedCount] = count;
+    return listedCount;
   }
 
-  private static int writeExtent(int distance, int length, byte[] bytes, int offset) {
-    return writeInteger(
-        length, bytes, writeInteger((distance << 1) ^ (distance >> 31), bytes, offset));
+  /**
+   * Sets the bit at the position of each of {@code rows} in {@code positions}, which has a spare
+   * word.
+   */
+  public void scatterBits(long[] rows, int rowCount, long[] positions) {
+    visitWords(
+        rows,
+        rowCount,
+        (row, mask, position) -> {
+          long bits = (rows[row >>> 6] & mask) >>> row;
+          positions[position >>> 6] |= bits << position;
+          // Shifts twice, because a shift by 64 would change nothing.
+          positions[(position >>> 6) + 1] |= bits >>> 1 >>> ~position;
+        });
   }
 
-  private static int writeInteger(int value, byte[] bytes, int offset) {
-    for (; value >>> DIGIT_BITS != 0; value >>>= DIGIT_BITS) {
-      bytes[offset++] = (byte) (value | CONTINUATION_BIT);
-    }
-    bytes[offset] = (byte) value;
-    return offset + 1;
+  /** Clears those of {@code rows} whose bit is not set in the result of {@link #scatterBits}. */
+  public void gatherBits(long[] positions, int rowCount, long[] rows) {
+    visitWords(
+        rows,
+        rowCount,
+        (row, mask, position) -> {
+          long bits =
+              positions[position >>> 6] >>> position
+                  | positions[(position >>> 6) + 1] << 1 << ~position;
+          rows[row >>> 6] &= ~mask | bits << row;
+        });
   }
 
-  private int readInteger() {
-    int value = 0;
-    for (int shift = 0, digit = CONTINUATION_BIT; digit >= CONTINUATION_BIT; shift += DIGIT_BITS) {
-      digit = NativeMemory.getUnsignedByte(address++, 0);
-      value |= (digit & (CONTINUATION_BIT - 1)) << shift;
+  /**
+   * Receives the rows of one extent within one word of a bitmap: the first, a mask of all, and the
+   * first position.
+   */
+  private interface WordVisitor {
+    void visitRows(int row, long mask, int position);
+  }
+
+  private void visitWords(long[] rows, int rowCount, WordVisitor visitor) {
+    for (int start = 0; start < rowCount; start += Long.SIZE) {
+      if (rows[start >>> 6] == 0) {
+        continue;
+      }
+      int limit = Math.min(rowCount, start + Long.SIZE);
+      for (int row = start, extent = findExtent(row), end; row < limit; row = end) {
+        end = findExtentEnd(row, limit);
+        visitor.visitRows(row, -1L >>> (row - end) << row, row + getDistance(extent++));
+      }
     }
-    return value;
+  }
+
+  private int getDistance(int extent) {
+    return minDistance + (extentCount == 1 ? 0 : (int) distances.getElement(extent));
+  }
+
+  private int findExtent(int row) {
+    if (extentCount == 1) {
+      return 0;
+    }
+    int lastWord = row >>> 6;
+    int count = NativeMemory.getInt(ranks, lastWord / WORDS_PER_RANK);
+    for (int word = lastWord & -WORDS_PER_RANK; word < lastWord; word++) {
+      count += Long.bitCount(NativeMemory.getLong(startBits, word));
+    }
+    // The shift drops the bits of the rows after this one.
+    return count + Long.bitCount(NativeMemory.getLong(startBits, lastWord) << ~row) - 1;
+  }
+
+  /** Returns the row after the extent of {@code row}, or {@code limit} if that is less. */
+  private int findExtentEnd(int row, int limit) {
+    for (int next = row + 1; extentCount > 1 && next < limit; next += Long.SIZE) {
+      long bits = NativeMemory.getBits(startBits, next);
+      if (bits != 0) {
+        return Math.min(limit, next + Long.numberOfTrailingZeros(bits));
+      }
+    }
+    return limit;
+  }
+
+  /** Collects the positions of the rows in order. */
+  public static final class Builder implements AutoCloseable {
+    private static final int PACKED_BATCH_SIZE = 1024;
+
+    private final ChangeBitmap changes = new ChangeBitmap();
+    private final long[] words;
+    private final PackedIntegers distances = new PackedIntegers(Integer.SIZE, 0);
+    private int[] starts = new int[0];
+    private int rowCount;
+    private int nextPosition = -1;
+    private int minDistance = Integer.MAX_VALUE;
+    private int maxDistance = Integer.MIN_VALUE;
+
+    public Builder(int maxRowCount) {
+      words = new long[Math.ceilDiv(maxRowCount, Long.SIZE)];
+    }
+
+    /** Adds the rows at {@code positions[0..count)}. */
+    public void addRows(int[] positions, int count) {
+      if (count == 0) {
+        return;
+      }
+      changes.reset(count);
+      changes.addOtherSteps(positions, 1);
+      starts = IntArrays.grow(starts, changes.countChanges() + 2, 0);
+      int startCount = changes.listStarts(starts);
+      int addedCount = 0;
+      for (int index = positions[0] == nextPosition ? 1 : 0; index < startCount; index++) {
+        int row = rowCount + starts[index];
+        int distance = positions[starts[index]] - row;
+        words[row >>> 6] |= 1L << row;
+        minDistance = Math.min(minDistance, distance);
+        maxDistance = Math.max(maxDistance, distance);
+        starts[addedCount++] = distance;
+      }
+      distances.addInts(starts, addedCount);
+      nextPosition = positions[count - 1] + 1;
+      rowCount += count;
+    }
+
+    public Block build() {
+      int extentCount = distances.size();
+      int wordCount = extentCount == 1 ? 0 : Math.ceilDiv(rowCount, Long.SIZE);
+      int[] ranks = new int[Math.ceilDiv(wordCount, WORDS_PER_RANK)];
+      for (int word = 0, count = 0; word < wordCount; count += Long.bitCount(words[word++])) {
+        if (word % WORDS_PER_RANK == 0) {
+          ranks[word / WORDS_PER_RANK] = count;
+        }
+      }
+      int bits = PackedIntegers.computeBits(Math.max(0, (long) maxDistance - minDistance));
+      try (PackedIntegers packed = new PackedIntegers(bits, extentCount)) {
+        int[] batch = new int[Math.min(extentCount, PACKED_BATCH_SIZE)];
+        while (packed.size() < extentCount) {
+          packNextDistances(batch, packed);
+        }
+        return Block.create(
+            new long[] {extentCount, minDistance, bits},
+            MemorySegment.ofArray(words).asSlice(0, (long) Long.BYTES * wordCount),
+            MemorySegment.ofArray(ranks),
+            packed.asSegment());
+      }
+    }
+
+    @Override
+    public void close() {
+      distances.close();
+    }
+
+    private void packNextDistances(int[] batch, PackedIntegers packed) {
+      int count = Math.min(batch.length, distances.size() - packed.size());
+      MemorySegment.copy(
+          distances.asSegment(),
+          ValueLayout.JAVA_INT,
+          (long) Integer.BYTES * packed.size(),
+          batch,
+          0,
+          count);
+      for (int index = 0; index < count; index++) {
+        batch[index] -= minDistance;
+      }
+      packed.addInts(batch, count);
+    }
   }
 }

@@ -1,158 +1,109 @@
 package io.loglake.cache.column;
 
 import io.loglake.cache.block.Block;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.loglake.cache.block.IntRanges;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * The position of each row of a segment in the input that the segment is built from. A run whose
- * rows are adjacent in the input stores only its first position, and is copied as a whole.
+ * The runs of a segment, and the position of each row in the input that a block is built from. It
+ * is valid while the block of its {@link RowExtents} is referenced. Not thread-safe.
  */
 public final class RowMapping {
+  /**
+   * A batch is whole runs that start within this many rows, so that its arrays stay in the CPU
+   * cache.
+   */
+  private static final int BATCH_ROWS = 2048;
+
   final int runCount;
   final int[] runStarts;
-  final int[] firstPositions;
+  private final RowExtents extents;
+  private final int[] extentStarts;
+  private final int[] extentShifts;
 
-  /** For each run, its index in {@link #entries}. A contiguous run has no entry. */
-  final int[] firstEntries;
+  public RowMapping(Runs runs, RowExtents extents) {
+    this(listStarts(runs), extents);
+  }
 
-  /** The positions of all rows of the runs that are not contiguous. */
-  final int[] entries;
-
-  private RowMapping(int[] runStarts, int[] firstPositions, int[] firstEntries, int[] entries) {
-    runCount = firstPositions.length;
+  private RowMapping(int[] runStarts, RowExtents extents) {
+    runCount = runStarts.length - 1;
     this.runStarts = runStarts;
-    this.firstPositions = firstPositions;
-    this.firstEntries = firstEntries;
-    this.entries = entries;
+    this.extents = extents;
+    extentStarts = new int[getMaxBatchRows() + 1];
+    extentShifts = new int[getMaxBatchRows() + IntRanges.PADDING];
   }
 
-  /** Returns a mapping with a run of one row for each of {@code positions}. */
-  public static RowMapping ofSingleRows(int[] positions) {
-    return new RowMapping(
-        IntStream.rangeClosed(0, positions.length).toArray(),
-        positions,
-        new int[positions.length + 1],
-        new int[0]);
+  /** Returns a mapping with a run of one row for each position. */
+  static RowMapping ofSingleRows(int rowCount) {
+    return new RowMapping(IntStream.rangeClosed(0, rowCount).toArray(), new RowExtents(null));
   }
 
-  /** Reads the result of {@link #encode}. */
-  public static RowMapping decode(Block block, Runs runs) {
-    Builder builder = new Builder();
-    int[] positions = new int[Runs.MAX_RUN_LENGTH];
-    for (int run = 0; run < runs.getRunCount(); run++) {
-      int length = runs.getLength(run);
-      int firstPosition = RowExtents.findContiguousStart(block, run, length);
-      if (firstPosition < 0) {
-        RowExtents.decodeRun(block, run, positions);
-        builder.entries.addElements(builder.entries.size(), positions, 0, length);
-      }
-      builder.finishRun(firstPosition < 0 ? positions[0] : firstPosition, length);
+  /** Returns the mapping for an input that is already in the order of {@code runs}. */
+  public static RowMapping createIdentity(Runs runs) {
+    return new RowMapping(runs, new RowExtents(null));
+  }
+
+  /**
+   * Returns the {@link RowExtents} of {@code targetByPosition[position]} instead of {@code
+   * position}.
+   */
+  public Block translatePositions(int[] targetByPosition) {
+    int[] positions = listPositions();
+    for (int row = 0; row < positions.length; row++) {
+      positions[row] = targetByPosition[positions[row]];
     }
-    return builder.build();
-  }
-
-  /** Returns the positions of {@code ranges} from the result of {@link #encode}. */
-  public static int[] readPositions(Block block, RowRanges ranges) {
-    int[] positions = new int[ranges.getRowCount()];
-    int[] runPositions = new int[Runs.MAX_RUN_LENGTH];
-    for (int range = 0, count = 0; count < positions.length; count += ranges.getLength(range++)) {
-      if (range == 0 || ranges.getRun(range) != ranges.getRun(range - 1)) {
-        RowExtents.decodeRun(block, ranges.getRun(range), runPositions);
-      }
-      System.arraycopy(
-          runPositions, ranges.getOffset(range), positions, count, ranges.getLength(range));
+    try (RowExtents.Builder builder = new RowExtents.Builder(positions.length)) {
+      builder.addRows(positions, positions.length);
+      return builder.build();
     }
-    return positions;
-  }
-
-  public Block encode() {
-    return RowExtents.encode(this);
-  }
-
-  /** Returns the mapping to {@code targetByPosition[position]} instead of {@code position}. */
-  public RowMapping translatePositions(int[] targetByPosition) {
-    Builder builder = new Builder();
-    int[] positions = new int[Runs.MAX_RUN_LENGTH];
-    for (int run = 0; run < runCount; run++) {
-      copyPositions(run, positions, 0);
-      for (int offset = 0; offset < getLength(run); offset++) {
-        positions[offset] = targetByPosition[positions[offset]];
-      }
-      builder.addRun(positions, 0, getLength(run));
-    }
-    return builder.build();
-  }
-
-  public long getSizeBytes() {
-    return Integer.BYTES * (3L * runCount + entries.length);
   }
 
   int getRowCount() {
     return runStarts[runCount];
   }
 
-  int getLength(int run) {
-    return runStarts[run + 1] - runStarts[run];
+  int findRun(int row) {
+    int index = Arrays.binarySearch(runStarts, row);
+    return index >= 0 ? index : ~index - 1;
   }
 
-  boolean isContiguous(int run) {
-    return firstEntries[run] == firstEntries[run + 1];
+  int getMaxBatchRows() {
+    return Math.min(getRowCount(), BATCH_ROWS + Runs.MAX_RUN_LENGTH);
+  }
+
+  /** Returns the run after the batch that starts with {@code firstRun}. */
+  int findBatchEnd(int firstRun) {
+    int index =
+        Arrays.binarySearch(
+            runStarts,
+            firstRun,
+            Math.min(runCount, firstRun + BATCH_ROWS),
+            runStarts[firstRun] + BATCH_ROWS);
+    return index < 0 ? ~index : index;
   }
 
   /** Returns the position of every row. */
   int[] listPositions() {
     int[] positions = new int[getRowCount()];
-    for (int run = 0; run < runCount; run++) {
-      copyPositions(run, positions, runStarts[run]);
-    }
+    extents.copyPositions(0, positions.length, positions, 0);
     return positions;
   }
 
-  void copyPositions(int run, int[] target, int start) {
-    int length = getLength(run);
-    if (isContiguous(run)) {
-      int firstPosition = firstPositions[run];
-      for (int offset = 0; offset < length; offset++) {
-        target[start + offset] = firstPosition + offset;
-      }
-    } else {
-      System.arraycopy(entries, firstEntries[run], target, start, length);
-    }
+  /**
+   * Copies the rows of a batch from the native array {@code input}, which has {@code width} ints a
+   * position.
+   */
+  void gatherRows(long input, int width, int firstRow, int count, int[] target) {
+    int extentCount = extents.listExtents(firstRow, count, extentStarts, extentShifts);
+    IntRanges.copyRanges(input, extentShifts, extentStarts, extentCount, width, target);
   }
 
-  /** Collects the runs of a mapping in order. */
-  public static final class Builder {
-    private final IntArrayList runStarts = IntArrayList.of(0);
-    private final IntArrayList firstPositions = new IntArrayList();
-    private final IntArrayList firstEntries = IntArrayList.of(0);
-    private final IntArrayList entries = new IntArrayList();
-
-    /** Adds a run of the rows at {@code positions[start..end)}. */
-    public void addRun(int[] positions, int start, int end) {
-      int distance = positions[start] - start;
-      int differences = 0;
-      for (int row = start; row < end; row++) {
-        differences |= positions[row] - row - distance;
-      }
-      if (differences != 0) {
-        entries.addElements(entries.size(), positions, start, end - start);
-      }
-      finishRun(positions[start], end - start);
+  private static int[] listStarts(Runs runs) {
+    int[] starts = new int[runs.getRunCount() + 1];
+    for (int run = 0; run < starts.length; run++) {
+      starts[run] = runs.getStart(run);
     }
-
-    private void finishRun(int firstPosition, int length) {
-      runStarts.add(runStarts.topInt() + length);
-      firstPositions.add(firstPosition);
-      firstEntries.add(entries.size());
-    }
-
-    public RowMapping build() {
-      return new RowMapping(
-          runStarts.toIntArray(),
-          firstPositions.toIntArray(),
-          firstEntries.toIntArray(),
-          entries.toIntArray());
-    }
+    return starts;
   }
 }

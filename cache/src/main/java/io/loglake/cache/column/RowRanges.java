@@ -1,7 +1,9 @@
 package io.loglake.cache.column;
 
 import io.loglake.cache.block.Prefetcher;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** A growable list of row ranges of one segment. Each range lies within one run. */
 public final class RowRanges {
@@ -48,9 +50,24 @@ public final class RowRanges {
     return result;
   }
 
+  /** Splits this list between ranges, each time that a part has {@code minRowCount} rows. */
+  public List<RowRanges> splitByRowCount(int minRowCount) {
+    List<RowRanges> parts = new ArrayList<>();
+    for (int range = 0; range < count; range++) {
+      if (parts.isEmpty() || parts.getLast().rowCount >= minRowCount) {
+        parts.add(new RowRanges());
+      }
+      parts.getLast().addRange(runs[range], offsets[range], lengths[range]);
+    }
+    return parts;
+  }
+
   /** Loads each range's run's element of a native array into the CPU cache. */
-  public void prefetchRunElements(long array, int elementBytes, Prefetcher prefetcher) {
-    prefetcher.loadElements(array, elementBytes, runs, 0, count);
+  public void prefetchRunElements(long array, int elementBits, Prefetcher prefetcher) {
+    for (int range = 0; range < count; range++) {
+      prefetcher.addAddress(array + (long) elementBits * runs[range] / Byte.SIZE);
+    }
+    prefetcher.loadLines();
   }
 
   public void clear() {

@@ -2,13 +2,14 @@ package io.loglake.cache.column;
 
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.CodeMatcher;
+import io.loglake.cache.block.NativeArray;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.core.table.TimeRange;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.IntToLongFunction;
+import java.util.List;
 
 /**
  * The division of a segment into runs. A run is a sequence of rows in time order that have the same
@@ -21,7 +22,7 @@ public final class Runs {
   /**
    * A run is stored as its first time, its first row, and its span with the sign bit set for ties.
    */
-  private static final int RECORD_BYTES = 16;
+  static final int RECORD_BYTES = 16;
 
   /** Ranks are below this. A time's rank is the number of the segment's time quantiles up to it. */
   private static final int RANK_LIMIT = 128;
@@ -48,13 +49,9 @@ public final class Runs {
   }
 
   public int findRank(long timeMillis) {
-    return findRank(index -> NativeMemory.getLong(quantiles, index), timeMillis);
-  }
-
-  private static int findRank(IntToLongFunction quantiles, long timeMillis) {
     int rank = 0;
     for (int step = RANK_LIMIT / 2; step > 0; step /= 2) {
-      rank += quantiles.applyAsLong(rank + step - 1) <= timeMillis ? step : 0;
+      rank += NativeMemory.getLong(quantiles, rank + step - 1) <= timeMillis ? step : 0;
     }
     return rank;
   }
@@ -84,6 +81,11 @@ public final class Runs {
   /** Returns the first row of {@code run}, or the row count for the run after the last. */
   public int getStart(int run) {
     return (int) NativeMemory.getLong(records, 2L * run + 1);
+  }
+
+  /** Returns the address of the first row of run 0, which is an int. */
+  long getStartsAddress() {
+    return records + Long.BYTES;
   }
 
   /** Returns the run that has {@code row}. */
@@ -135,9 +137,37 @@ public final class Runs {
     return ranges;
   }
 
+  /** Returns all rows in order, in batches of whole runs with about {@code batchRowCount} rows. */
+  public List<RowRanges> splitRows(int batchRowCount) {
+    List<RowRanges> batches = new ArrayList<>();
+    for (int run = 0; run < runCount; run++) {
+      if (batches.isEmpty() || batches.getLast().getRowCount() >= batchRowCount) {
+        batches.add(new RowRanges());
+      }
+      batches.getLast().addRange(run, 0, getLength(run));
+    }
+    return batches;
+  }
+
+  /** Fills the quantiles and the ranks of a new block from its records. */
+  private void writeRanks() {
+    long[] sample = new long[RANK_LIMIT - 1];
+    Arrays.setAll(sample, index -> getMinTime((int) ((long) index * runCount / sample.length)));
+    Arrays.sort(sample);
+    for (int index = 0; index < sample.length; index++) {
+      NativeMemory.setLong(quantiles, index, sample[index]);
+    }
+    RankTable ranks = new RankTable(sample, runCount);
+    for (int run = 0; run < runCount; run++) {
+      NativeMemory.setByte(minRanks, run, ranks.findRank(getMinTime(run)));
+      NativeMemory.setByte(maxRanks, run, ranks.findRank(getMaxTime(run)));
+    }
+  }
+
   /** Collects the runs of a segment in order. */
-  public static final class Builder {
-    private final LongArrayList records = new LongArrayList();
+  public static final class Builder implements AutoCloseable {
+    private final NativeArray records = new NativeArray();
+    private long runCount;
     private int rowCount;
     private long minTime = Long.MAX_VALUE;
     private long maxTime = Long.MIN_VALUE;
@@ -146,42 +176,43 @@ public final class Runs {
       return rowCount;
     }
 
-    /** Adds a run of the ascending {@code times[start..end)}. */
-    public void addRun(long[] times, int start, int end) {
-      long tieSigns = 0;
-      for (int row = start + 1; row < end; row++) {
-        tieSigns |= times[row] - times[row - 1] - 1;
+    /**
+     * Adds a run of {@code length} rows, of which {@code tieCount} have the time of the row before.
+     */
+    public void addRun(long firstTime, long lastTime, int length, int tieCount) {
+      writeRecord(firstTime, (-tieCount & Long.MIN_VALUE) | (lastTime - firstTime) << 32);
+      runCount++;
+      rowCount += length;
+      minTime = Math.min(minTime, firstTime);
+      maxTime = Math.max(maxTime, lastTime);
+    }
+
+    private void writeRecord(long firstTime, long spanBits) {
+      if (RECORD_BYTES * runCount == records.getSizeBytes()) {
+        records.resize(RECORD_BYTES * Math.max(Long.SIZE, 2 * runCount));
       }
-      records.add(times[start]);
-      records.add((tieSigns & Long.MIN_VALUE) | (times[end - 1] - times[start]) << 32 | rowCount);
-      rowCount += end - start;
-      minTime = Math.min(minTime, times[start]);
-      maxTime = Math.max(maxTime, times[end - 1]);
+      NativeMemory.setLong(records.getAddress(), 2 * runCount, firstTime);
+      NativeMemory.setLong(records.getAddress(), 2 * runCount + 1, spanBits | rowCount);
     }
 
     public Block build() {
-      int runCount = records.size() / 2;
-      long[] words = Arrays.copyOf(records.elements(), 2 * runCount + 2);
-      words[2 * runCount] = 0;
-      words[2 * runCount + 1] = rowCount;
-      long[] quantiles = new long[RANK_LIMIT - 1];
-      Arrays.setAll(
-          quantiles, index -> words[2 * (int) ((long) index * runCount / quantiles.length)]);
-      Arrays.sort(quantiles);
-      IntToLongFunction quantileByIndex = index -> quantiles[index];
-      byte[] minRanks = new byte[runCount];
-      byte[] maxRanks = new byte[runCount];
-      for (int run = 0; run < runCount; run++) {
-        long spanMillis = words[2 * run + 1] << 1 >>> 33;
-        minRanks[run] = (byte) findRank(quantileByIndex, words[2 * run]);
-        maxRanks[run] = (byte) findRank(quantileByIndex, words[2 * run] + spanMillis);
-      }
-      return Block.create(
-          new long[] {runCount, rowCount, minTime, maxTime},
-          MemorySegment.ofArray(words),
-          MemorySegment.ofArray(quantiles),
-          MemorySegment.ofArray(minRanks),
-          MemorySegment.ofArray(maxRanks));
+      writeRecord(0, 0);
+      long recordBytes = RECORD_BYTES * (runCount + 1);
+      Block block =
+          Block.allocate(
+              new long[] {runCount, rowCount, minTime, maxTime},
+              recordBytes,
+              Long.BYTES * (RANK_LIMIT - 1L),
+              runCount,
+              runCount);
+      MemorySegment.copy(records.asSegment(), 0, block.getWritableSection(0), 0, recordBytes);
+      new Runs(block).writeRanks();
+      return block;
+    }
+
+    @Override
+    public void close() {
+      records.close();
     }
   }
 }

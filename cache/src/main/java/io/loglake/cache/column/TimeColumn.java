@@ -1,10 +1,13 @@
 package io.loglake.cache.column;
 
 import io.loglake.cache.block.Block;
+import io.loglake.cache.block.IntRanges;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.format.DensePage;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -24,34 +27,25 @@ public final class TimeColumn implements CachedColumn {
 
   /** Encodes the times at the positions of {@code rows} again, for existing {@code runs}. */
   public static Block encode(
-      Iterable<ColumnVector> parts, int inputRowCount, RowMapping rows, Runs runs) {
+      Iterable<DensePage> parts, int inputRowCount, RowMapping rows, Runs runs) {
     // An offset has at most 32 bits, so the low bits of the times determine it.
-    int[] lowBits = new int[inputRowCount];
-    int start = 0;
-    for (ColumnVector part : parts) {
-      copyLowBits((LongVector) part, lowBits, start);
-      start += part.size();
-    }
-    Builder builder =
-        new Builder(
-            runs.getRowCount(),
-            IntStream.range(0, rows.runCount).map(runs::getSpan).max().orElse(0));
-    int[] positions = new int[Runs.MAX_RUN_LENGTH];
-    long[] offsets = new long[Runs.MAX_RUN_LENGTH];
-    for (int run = 0; run < rows.runCount; run++) {
-      rows.copyPositions(run, positions, 0);
-      int length = rows.getLength(run);
-      for (int row = 0; row < length; row++) {
-        offsets[row] = lowBits[positions[row]] - lowBits[positions[0]];
+    try (InputIntegers lowBits = new InputIntegers(1, inputRowCount);
+        Builder builder =
+            new Builder(
+                runs.getRowCount(),
+                IntStream.range(0, rows.runCount).map(runs::getSpan).max().orElse(0))) {
+      parts.forEach(part -> lowBits.addNumbers(part, 0));
+      int[] values = lowBits.createBatchArray(rows);
+      int[] starts = new int[values.length];
+      for (int run = 0, endRun; run < rows.runCount; run = endRun) {
+        endRun = rows.findBatchEnd(run);
+        lowBits.readRuns(rows, run, endRun, values);
+        for (int index = 0; index <= endRun - run; index++) {
+          starts[index] = rows.runStarts[run + index] - rows.runStarts[run];
+        }
+        builder.addRuns(values, starts, endRun - run);
       }
-      builder.addRun(offsets, 0, length);
-    }
-    return builder.build();
-  }
-
-  private static void copyLowBits(LongVector times, int[] target, int start) {
-    for (int position = 0; position < times.size(); position++) {
-      target[start + position] = times.isNull(position) ? 0 : (int) times.values()[position];
+      return builder.build();
     }
   }
 
@@ -68,6 +62,7 @@ public final class TimeColumn implements CachedColumn {
     int start = runs.getStart(run);
     int low = start;
     for (int length = runs.getLength(run); length > 1; length -= length >>> 1) {
+      // A branch-free binary search: skips the first half if its last offset is below target.
       low += (getOffset(low + (length >>> 1) - 1) - target) >> 31 & length >>> 1;
     }
     return low - start;
@@ -83,6 +78,7 @@ public final class TimeColumn implements CachedColumn {
    */
   public int countRowsUpTo(int firstRow, int length, int maxOffset) {
     int row = firstRow;
+    // Each step advances row by half of length if the offset there is at most maxOffset.
     for (; length > Long.SIZE; length -= length >>> 1) {
       row += ~(maxOffset - getOffset(row + (length >>> 1))) >> 31 & length >>> 1;
     }
@@ -114,22 +110,33 @@ public final class TimeColumn implements CachedColumn {
   }
 
   /** Collects the times of the runs of a segment in order. */
-  public static final class Builder {
+  public static final class Builder implements AutoCloseable {
     private final int width;
     private final PackedIntegers offsets;
+    private int[] batchOffsets = new int[0];
 
     public Builder(int maxRowCount, long maxSpanMillis) {
       width = maxSpanMillis < 1 << 24 ? 3 : 4;
-      offsets = new PackedIntegers(width, maxRowCount);
+      offsets = new PackedIntegers(Byte.SIZE * width, maxRowCount);
     }
 
-    /** Adds a run of the ascending {@code times[start..end)}. */
-    public void addRun(long[] times, int start, int end) {
-      offsets.addDifferences(times, start, end, times[start]);
+    /**
+     * Adds {@code runCount} runs, as ranges of {@link IntRanges} among the {@code lowBits} of their
+     * times.
+     */
+    public void addRuns(int[] lowBits, int[] runStarts, int runCount) {
+      batchOffsets = IntArrays.grow(batchOffsets, runStarts[runCount] + IntRanges.PADDING, 0);
+      IntRanges.subtractFirsts(lowBits, runStarts, runCount, batchOffsets);
+      offsets.addInts(batchOffsets, runStarts[runCount]);
     }
 
     public Block build() {
-      return Block.create(new long[] {width}, offsets.toSegment());
+      return Block.create(new long[] {width}, offsets.asSegment());
+    }
+
+    @Override
+    public void close() {
+      offsets.close();
     }
   }
 }

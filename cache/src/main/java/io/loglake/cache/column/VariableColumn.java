@@ -3,6 +3,7 @@ package io.loglake.cache.column;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.Prefetcher;
+import io.loglake.cache.dictionary.ValueDictionary;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.MapVector;

@@ -2,18 +2,20 @@ package io.loglake.cache.column;
 
 import com.google.common.primitives.Longs;
 import io.loglake.cache.block.Block;
+import io.loglake.cache.dictionary.DictionaryEncoder;
+import io.loglake.cache.dictionary.ValueDictionary;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.MapVector;
+import io.loglake.format.DensePage;
 import it.unimi.dsi.fastutil.chars.CharArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -131,11 +133,15 @@ final class VariableColumnEncoder {
       if (dictionary == null) {
         return;
       }
-      char[] partCodes = DictionaryEncoder.encodeParts(List.of(part), part.size(), dictionary);
-      if (partCodes == null) {
+      DensePage dense = DensePage.of(part);
+      int[] partCodes = new DictionaryEncoder(dictionary).encodePart(dense);
+      if (!dictionary.tryPublishCodes() || !dictionary.isSmall()) {
+        dictionary.markFull();
         dictionary = null;
-      } else {
-        codes.addElements(codes.size(), partCodes);
+        return;
+      }
+      for (int index : dense.listValueIndexes()) {
+        codes.add((char) (index < 0 ? ValueDictionary.NULL_CODE : partCodes[index]));
       }
     }
 

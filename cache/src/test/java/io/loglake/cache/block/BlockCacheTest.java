@@ -3,6 +3,8 @@ package io.loglake.cache.block;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import io.loglake.cache.SegmentReader;
 import io.loglake.core.LogLakeException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -26,19 +28,21 @@ class BlockCacheTest {
   private final BlockGroup group = new BlockGroup();
   @TempDir Path directory;
 
+  private record TestKey(int fieldId) implements BlockKey.ColumnValues {}
+
   @Test
   void keepsReusedBlocksDuringOneOffScan() {
     try (BlockCache cache = createCache(10, 0)) {
-      for (int name = 0; name < 5; name++) {
-        insertBlock(cache, name);
-        readFirstValue(cache, name);
+      for (int fieldId = 0; fieldId < 5; fieldId++) {
+        insertBlock(cache, fieldId);
+        readFirstValue(cache, fieldId);
       }
 
-      for (int name = 5; name < 100; name++) {
-        insertBlock(cache, name);
+      for (int fieldId = 5; fieldId < 100; fieldId++) {
+        insertBlock(cache, fieldId);
       }
 
-      assertThat(IntStream.range(0, 5).mapToObj(name -> readFirstValue(cache, name)))
+      assertThat(IntStream.range(0, 5).mapToObj(fieldId -> readFirstValue(cache, fieldId)))
           .containsExactly(0L, 1L, 2L, 3L, 4L);
       assertThat(cache.getMemoryBytes()).isLessThanOrEqualTo(10L * BLOCK_BYTES);
     }
@@ -46,24 +50,77 @@ class BlockCacheTest {
 
   @Test
   void refusesEvictedIndexThatWouldBeEvictedAgain() {
-    BlockGroup costlyGroup = new BlockGroup(() -> BlockGroup.Retention.NORMAL, _ -> 1 << 20);
+    BlockGroup costlyGroup =
+        new BlockGroup(() -> BlockGroup.Retention.NORMAL, _ -> 1 << 20, _ -> false);
     try (BlockCache cache = createCache(10, 0)) {
       insertBlock(cache, 0);
-      for (int name = 1; name < 20; name++) {
+      for (int fieldId = 1; fieldId < 20; fieldId++) {
         Block block = Block.create(new long[0], MemorySegment.ofArray(new byte[BLOCK_BYTES]));
-        cache.insertBlock(costlyGroup, name, block, 5);
+        cache.insertBlock(costlyGroup, new TestKey(fieldId), block, 5);
         block.release();
       }
-      cache.decayScores(Duration.ZERO);
+      cache.planTiers();
 
-      assertThat(IntStream.range(0, 20).mapToObj(_ -> cache.isWorthBuilding(group, 0)))
+      assertThat(IntStream.range(0, 20).mapToObj(_ -> cache.isWorthBuilding(group, new TestKey(0))))
           .containsOnly(false);
-      assertThat(cache.isWorthBuilding(group, "never built")).isFalse();
-      assertThat(cache.isWorthBuilding(group, "never built")).isTrue();
+      BlockKey neverBuilt = new BlockKey.Index() {};
+      assertThat(cache.isWorthBuilding(group, neverBuilt)).isFalse();
+      assertThat(cache.isWorthBuilding(group, neverBuilt)).isTrue();
 
       cache.dropGroup(costlyGroup);
-      cache.decayScores(Duration.ZERO);
-      assertThat(cache.isWorthBuilding(group, 0)).isTrue();
+      cache.planTiers();
+      assertThat(cache.isWorthBuilding(group, new TestKey(0))).isTrue();
+    }
+  }
+
+  @Test
+  void writesNothingOnceACyclicScanHasFilledBothTiers() throws IOException {
+    try (BlockCache cache = createCache(10, 20)) {
+      IntStream.range(0, 10).forEach(_ -> scanBlocks(cache, 0, 60, 1));
+      List<Path> files = listFiles();
+
+      for (int cycle = 0; cycle < 5; cycle++) {
+        assertThat(scanBlocks(cache, 0, 60, 1)).isGreaterThanOrEqualTo(17);
+      }
+
+      assertThat(listFiles()).hasSizeBetween(17, 20).containsExactlyInAnyOrderElementsOf(files);
+    }
+  }
+
+  @Test
+  void keepsBlocksOfOrdinaryScansInMemoryAndThoseOfRareScansOnDisk() {
+    try (BlockCache cache = createCache(10, 30)) {
+      scanBlocks(cache, 0, 8, 1);
+      cache.decayScores(Duration.ofMinutes(3));
+      scanBlocks(cache, 8, 28, SegmentReader.RARE_BLOCK_SCORE);
+
+      for (int cycle = 0; cycle < 50; cycle++) {
+        assertThat(scanBlocks(cache, 8, 28, SegmentReader.RARE_BLOCK_SCORE)).isEqualTo(20);
+      }
+
+      assertThat(IntStream.range(0, 8)).allMatch(fieldId -> group.isInMemory(new TestKey(fieldId)));
+    }
+  }
+
+  @Test
+  void servesEvictedBlocksWhoseWritesAreQueued() throws IOException {
+    List<Runnable> writes = new ArrayList<>();
+    try (BlockCache cache =
+        new BlockCache(
+            new BlockCache.Limits(0, 1 << 30, 1 << 20, 1),
+            directory,
+            Set.of(),
+            writes::add,
+            new SimpleMeterRegistry())) {
+      insertBlock(cache, 3);
+
+      assertThat(group.contains(new TestKey(3))).isTrue();
+      assertThat(readFirstValue(cache, 3)).isEqualTo(3);
+      assertThat(listFiles()).isEmpty();
+
+      Iterables.getOnlyElement(writes).run();
+      assertThat(listFiles()).hasSize(1);
+      assertThat(readFirstValue(cache, 3)).isEqualTo(3);
     }
   }
 
@@ -71,7 +128,7 @@ class BlockCacheTest {
   void keepsReferencedBlockReadableAfterItsGroupIsDropped() {
     try (BlockCache cache = createCache(10, 0)) {
       insertBlock(cache, 7);
-      Block block = cache.tryAcquire(group, 7);
+      Block block = cache.tryAcquire(group, new TestKey(7));
 
       cache.dropGroup(group);
       Block.create(new long[0], MemorySegment.ofArray(new byte[BLOCK_BYTES])).release();
@@ -86,11 +143,11 @@ class BlockCacheTest {
   @Test
   void readsEvictedBlocksFromDiskWithinItsCapacity() throws IOException {
     try (BlockCache cache = createCache(2, 20)) {
-      IntStream.range(0, 10).forEach(name -> insertBlock(cache, name));
-      assertThat(IntStream.range(0, 10).mapToObj(name -> readFirstValue(cache, name)))
+      IntStream.range(0, 10).forEach(fieldId -> insertBlock(cache, fieldId));
+      assertThat(IntStream.range(0, 10).mapToObj(fieldId -> readFirstValue(cache, fieldId)))
           .containsExactlyElementsOf(LongStream.range(0, 10).boxed().toList());
 
-      IntStream.range(10, 100).forEach(name -> insertBlock(cache, name));
+      IntStream.range(10, 100).forEach(fieldId -> insertBlock(cache, fieldId));
 
       assertThat(listFiles()).hasSizeBetween(10, 20);
     }
@@ -99,7 +156,7 @@ class BlockCacheTest {
   @Test
   void missesOnCorruptTruncatedAndDeletedFiles() throws IOException {
     try (BlockCache cache = createCache(0, 20)) {
-      IntStream.range(0, 3).forEach(name -> insertBlock(cache, name));
+      IntStream.range(0, 3).forEach(fieldId -> insertBlock(cache, fieldId));
       List<Path> files = listFiles();
       byte[] content = Files.readAllBytes(files.get(0));
       content[1000] ^= 1;
@@ -107,7 +164,7 @@ class BlockCacheTest {
       Files.write(files.get(1), new byte[10]);
       Files.delete(files.get(2));
 
-      assertThat(IntStream.range(0, 3).mapToObj(name -> readFirstValue(cache, name)))
+      assertThat(IntStream.range(0, 3).mapToObj(fieldId -> readFirstValue(cache, fieldId)))
           .containsOnlyNulls();
       assertThat(listFiles()).isEmpty();
     }
@@ -124,18 +181,35 @@ class BlockCacheTest {
   }
 
   @Test
-  void refusesReadsWhileReadersReferenceAllMemory() {
-    try (BlockCache cache = createCache(2, 20)) {
-      IntStream.range(0, 10).forEach(name -> insertBlock(cache, name));
+  void evictsForBlocksUnderConstructionAndRefusesThemAtTheLimit() {
+    long blockBytes = 32 << 20;
+    try (BlockCache cache =
+        new BlockCache(
+            new BlockCache.Limits(8 * blockBytes, 10 * blockBytes, 0, 1),
+            directory,
+            Set.of(),
+            Runnable::run,
+            new SimpleMeterRegistry())) {
+      for (int fieldId = 0; fieldId < 7; fieldId++) {
+        Block block = Block.allocate(new long[0], blockBytes);
+        cache.insertBlock(group, new TestKey(fieldId), block, 1);
+        block.release();
+      }
       List<Block> pinned = new ArrayList<>();
+
       assertThatThrownBy(
               () ->
-                  IntStream.range(0, 10).forEach(name -> pinned.add(cache.tryAcquire(group, name))))
+                  IntStream.range(0, 11)
+                      .forEach(_ -> pinned.add(Block.allocate(new long[0], blockBytes))))
           .isInstanceOf(LogLakeException.class)
-          .hasMessageContaining("pinnedBytes");
-      assertThat(pinned).hasSizeBetween(4, 7);
-      pinned.forEach(Block::release);
+          .hasMessageContaining("reference all cache memory");
+
+      assertThat(pinned).hasSize(9);
+      assertThat(cache.getMemoryBytes()).isZero();
+      assertThat(BlockMemory.getResidentBytes()).isLessThanOrEqualTo(10 * blockBytes);
+      insertBlock(cache, 9);
       assertThat(readFirstValue(cache, 9)).isEqualTo(9);
+      pinned.forEach(Block::release);
     }
   }
 
@@ -147,10 +221,28 @@ class BlockCacheTest {
             new BlockCache.Limits(0, 1 << 30, Long.MAX_VALUE, diskShare),
             directory,
             Set.of(),
+            Runnable::run,
             new SimpleMeterRegistry())) {
-      IntStream.range(0, 50).forEach(name -> insertBlock(cache, name));
+      IntStream.range(0, 50).forEach(fieldId -> insertBlock(cache, fieldId));
       assertThat(listFiles()).hasSizeBetween(1, 10);
     }
+  }
+
+  /** Requests the blocks of a range of field ids in order, and returns the number of hits. */
+  private int scanBlocks(BlockCache cache, int firstFieldId, int endFieldId, float score) {
+    int hitCount = 0;
+    for (int fieldId = firstFieldId; fieldId < endFieldId; fieldId++) {
+      Block block = cache.tryAcquire(group, new TestKey(fieldId), score);
+      if (block == null) {
+        block = Block.allocate(new long[0], BLOCK_BYTES);
+        cache.insertBlock(group, new TestKey(fieldId), block, score);
+      } else {
+        hitCount++;
+      }
+      block.release();
+    }
+    cache.planTiers();
+    return hitCount;
   }
 
   private BlockCache createCache(int memoryBlockCount, int diskBlockCount) {
@@ -162,19 +254,20 @@ class BlockCacheTest {
             1),
         directory,
         Set.of(),
+        Runnable::run,
         new SimpleMeterRegistry());
   }
 
-  private void insertBlock(BlockCache cache, int name) {
+  private void insertBlock(BlockCache cache, int fieldId) {
     long[] values = new long[BLOCK_BYTES / Long.BYTES];
-    Arrays.fill(values, name);
+    Arrays.fill(values, fieldId);
     Block block = Block.create(new long[0], MemorySegment.ofArray(values));
-    cache.insertBlock(group, name, block, 1);
+    cache.insertBlock(group, new TestKey(fieldId), block, 1);
     block.release();
   }
 
-  private Long readFirstValue(BlockCache cache, int name) {
-    Block block = cache.tryAcquire(group, name);
+  private Long readFirstValue(BlockCache cache, int fieldId) {
+    Block block = cache.tryAcquire(group, new TestKey(fieldId));
     if (block == null) {
       return null;
     }

@@ -1,0 +1,29 @@
+package io.loglake.cache;
+
+import io.loglake.core.Futures;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads segments for no query. */
+public record BackgroundReadContext(DictionaryLease dictionaries) implements ReadContext {
+  @Override
+  public DictionaryLease getDictionaries() {
+    return dictionaries;
+  }
+
+  @Override
+  public ReadPriority getPriority() {
+    return ReadPriority.BACKGROUND;
+  }
+
+  @Override
+  public <T> T await(CompletableFuture<T> future) {
+    return Futures.await(future);
+  }
+
+  @Override
+  public void recordHit() {}
+
+  @Override
+  public void recordMiss(long remoteBytes) {}
+}

@@ -1,0 +1,30 @@
+package io.loglake.cache.block;
+
+/** Identifies a block among those of one segment. */
+public sealed interface BlockKey {
+  /**
+   * Returns whether this is a column that is several times larger in the cache than in the files.
+   * Such a block takes only spare memory, is evicted first, and never goes to disk.
+   */
+  default boolean isWide() {
+    return false;
+  }
+
+  /** The blocks that every segment has. */
+  enum Structure implements BlockKey {
+    RUNS,
+    TIMES,
+    KEYS,
+    /** The position of each row in the segment's files. */
+    SOURCE_ROWS
+  }
+
+  /** The values of a stored or derived column, in the codes of one dictionary. */
+  non-sealed interface ColumnValues extends BlockKey {}
+
+  /**
+   * A block that a scan computes from other blocks of the segment. Keys must be equal only if the
+   * blocks are.
+   */
+  non-sealed interface Index extends BlockKey {}
+}

@@ -1,0 +1,51 @@
+package io.loglake.cache.segment;
+
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The heap that segment builds use for compressed pages and sort arrays. Large and small builds
+ * have separate limits, so fresh rows never wait for a cold scan. Thread-safe.
+ */
+public final class LoadMemory {
+  private static final int PERMIT_BYTES = 1024;
+  private static final int SMALL_SHARE_DIVISOR = 4;
+
+  private final Limit small;
+  private final Limit large;
+  private final AtomicLong reservedBytes = new AtomicLong();
+
+  private record Limit(int permitCount, Semaphore permits) {
+    static Limit create(long capacityBytes) {
+      int permitCount = Math.clamp(capacityBytes / PERMIT_BYTES, 1, Integer.MAX_VALUE);
+      return new Limit(permitCount, new Semaphore(permitCount, true));
+    }
+  }
+
+  LoadMemory(long capacityBytes) {
+    small = Limit.create(capacityBytes / SMALL_SHARE_DIVISOR);
+    large = Limit.create(capacityBytes - capacityBytes / SMALL_SHARE_DIVISOR);
+  }
+
+  /** Waits for {@code bytes} and runs {@code build}. A build above the limit runs alone. */
+  void runReserved(boolean isSmall, long bytes, Runnable build) {
+    Limit limit = isSmall ? small : large;
+    int permitCount = Math.clamp(bytes / PERMIT_BYTES, 1, limit.permitCount);
+    limit.permits.acquireUninterruptibly(permitCount);
+    reservedBytes.addAndGet(bytes);
+    try {
+      build.run();
+    } finally {
+      reservedBytes.addAndGet(-bytes);
+      limit.permits.release(permitCount);
+    }
+  }
+
+  public long getMaxBuildBytes() {
+    return (long) large.permitCount * PERMIT_BYTES;
+  }
+
+  public long getReservedBytes() {
+    return reservedBytes.get();
+  }
+}

@@ -1,0 +1,298 @@
+package io.loglake.cache.segment;
+
+import io.loglake.cache.TableCache;
+import io.loglake.cache.block.BlockGroup;
+import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.block.BlockKey.Structure;
+import io.loglake.cache.column.ColumnCodec;
+import io.loglake.cache.column.TableCodecs;
+import io.loglake.cache.order.RowOrder;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.format.MatchedRows;
+import io.loglake.format.RowRange;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one shard in a fixed list of files, or a fixed part of one large file, in {@link
+ * RowOrder}. Its blocks are loaded on demand and evicted independently; each load gives the same
+ * bytes.
+ */
+public final class Segment {
+
+  /** What the first load fixed: the rows read from each file, and the cluster column. */
+  public record Origin(
+      List<List<RowRange>> fileRows, @Nullable Column clusterColumn, TimeRange times) {}
+
+  /** Fetching and decoding a column costs about the same however small its block is. */
+  private static final int COLUMN_COST_BYTES_PER_ROW = 10;
+
+  /** Costs are in bytes read from the disk tier, each of which takes about this time. */
+  private static final double NANOS_PER_COST_BYTE = 1;
+
+  /** The network takes CPU time on both nodes, and has a fraction of the bandwidth of a disk. */
+  private static final int REMOTE_COST_FACTOR = 4;
+
+  /** The row order takes three columns and a sort. */
+  private static final int ORDER_COST_BYTES_PER_ROW = 50;
+
+  private static final int REQUEST_COST_BYTES = 64 << 10;
+
+  final TableCache table;
+  final Shard shard;
+  final List<DataFile> files;
+  final int partIndex;
+  final int partCount;
+  final long estimatedRowCount;
+  final BlockGroup blocks;
+  volatile @Nullable Origin origin;
+
+  /** The running build, which other requests wait for. */
+  final AtomicReference<@Nullable CompletableFuture<Void>> runningBuild = new AtomicReference<>();
+
+  /** The completions of the running builds of indexes. */
+  private final Map<BlockKey, CompletableFuture<Boolean>> indexBuilds = new ConcurrentHashMap<>();
+
+  final AtomicBoolean hasReadAhead = new AtomicBoolean();
+
+  /** The lookups that read pages instead since the segment was last loaded for them. */
+  private final AtomicInteger lookupMissCount = new AtomicInteger();
+
+  /** If not null, the segment has only the rows of the pages that may hold these bucket keys. */
+  final @Nullable ColumnVector keys;
+
+  /** If not empty, the segment has only these rows, with one element for each of its files. */
+  private List<MatchedRows> matchedRows = List.of();
+
+  /** The columns that the background has loaded once. It does not load them again if evicted. */
+  private final Set<Integer> prefetchedFieldIds = ConcurrentHashMap.newKeySet();
+
+  private final Map<Integer, AtomicLong> streamedRowCounts = new ConcurrentHashMap<>();
+  private final TimeRange fileTimes;
+
+  /** The cost of a load over that from local files; 0 until it is needed. */
+  private volatile double fetchCostFactor;
+
+  public Segment(
+      TableCache table,
+      Shard shard,
+      List<DataFile> files,
+      int partIndex,
+      int partCount,
+      long estimatedRowCount,
+      @Nullable ColumnVector keys) {
+    this.keys = keys;
+    blocks =
+        new BlockGroup(
+            () -> table.getRetention(shard), this::estimateRebuildCost, this::isRareBlock);
+    this.table = table;
+    this.shard = shard;
+    this.files = files;
+    this.partIndex = partIndex;
+    this.partCount = partCount;
+    this.estimatedRowCount = estimatedRowCount;
+    fileTimes =
+        new TimeRange(
+            files.stream().mapToLong(file -> file.times().minMillis()).min().orElseThrow(),
+            files.stream().mapToLong(file -> file.times().maxMillis()).max().orElseThrow());
+  }
+
+  public BlockGroup getBlocks() {
+    return blocks;
+  }
+
+  public long getEstimatedRowCount() {
+    return estimatedRowCount;
+  }
+
+  public List<DataFile> getFiles() {
+    return files;
+  }
+
+  public @Nullable ColumnVector getKeys() {
+    return keys;
+  }
+
+  public AtomicInteger getLookupMissCount() {
+    return lookupMissCount;
+  }
+
+  public @Nullable Origin getOrigin() {
+    return origin;
+  }
+
+  public void setOrigin(@Nullable Origin origin) {
+    this.origin = origin;
+  }
+
+  /**
+   * Returns the rows of {@code column} that scans have decoded from pages since it was last loaded.
+   */
+  public AtomicLong getStreamedRowCount(Column column) {
+    return streamedRowCounts.computeIfAbsent(column.fieldId(), _ -> new AtomicLong());
+  }
+
+  public int getPartIndex() {
+    return partIndex;
+  }
+
+  public Set<Integer> getPrefetchedFieldIds() {
+    return prefetchedFieldIds;
+  }
+
+  public Shard getShard() {
+    return shard;
+  }
+
+  public TableCache getTable() {
+    return table;
+  }
+
+  /** Returns a range that contains the time of every row. */
+  public TimeRange getTimes() {
+    Origin loaded = origin;
+    return loaded == null ? fileTimes : loaded.times;
+  }
+
+  /** Returns a new segment for {@code selectedKeys} in all parts of this segment's files. */
+  public Segment selectKeys(ColumnVector selectedKeys) {
+    return new Segment(table, shard, files, 0, 1, 0, selectedKeys);
+  }
+
+  /**
+   * Returns a new segment for {@code parts} of this segment's files, whose pages have {@code
+   * decodedRowCount} rows.
+   */
+  public Segment selectRows(List<MatchedRows> parts, long decodedRowCount) {
+    Segment selected =
+        new Segment(
+            table,
+            shard,
+            parts.stream().map(part -> part.getReader().getFile()).toList(),
+            0,
+            1,
+            decodedRowCount,
+            null);
+    selected.matchedRows = parts;
+    return selected;
+  }
+
+  public List<MatchedRows> getMatchedRows() {
+    return matchedRows;
+  }
+
+  /** Returns whether this is a result of {@link #selectKeys} or {@link #selectRows}. */
+  public boolean isPartial() {
+    return keys != null || !matchedRows.isEmpty();
+  }
+
+  public boolean isInMemory(List<Column> columns) {
+    return listBlockKeys(columns).stream().allMatch(blocks::isInMemory);
+  }
+
+  /**
+   * Returns whether a lookup is cheaper here than on pages. It reads the times and the file
+   * positions of only a few segments, so those may be on disk.
+   */
+  public boolean isReadyForLookup(List<Column> columns) {
+    return blocks.contains(Structure.TIMES)
+        && blocks.contains(Structure.SOURCE_ROWS)
+        && blocks.isQuickToRead(Structure.RUNS)
+        && blocks.isQuickToRead(Structure.KEYS)
+        && columns.stream().map(this::getBlockKey).allMatch(blocks::isQuickToRead);
+  }
+
+  /** Returns the keys of the structure and of the blocks of {@code columns}. */
+  public List<BlockKey> listBlockKeys(List<Column> columns) {
+    return Stream.concat(Arrays.stream(Structure.values()), columns.stream().map(this::getBlockKey))
+        .distinct()
+        .toList();
+  }
+
+  public Map<BlockKey, CompletableFuture<Boolean>> getIndexBuilds() {
+    return indexBuilds;
+  }
+
+  /**
+   * Returns those of a scan's {@code columns} that a miss of {@code blockKey} loads. In a pass, an
+   * evicted column waits for its own miss, because a cached index may replace it.
+   */
+  public List<Column> selectLoadedColumns(List<Column> columns, BlockKey blockKey) {
+    return !blocks.isInSharedScan()
+        ? columns
+        : columns.stream()
+            .filter(
+                column ->
+                    getBlockKey(column).equals(blockKey) || !blocks.wasEvicted(getBlockKey(column)))
+            .toList();
+  }
+
+  public boolean hasStructure() {
+    return Arrays.stream(Structure.values()).allMatch(blocks::contains);
+  }
+
+  /** Returns the key of the block that holds {@code column}. */
+  public BlockKey getBlockKey(Column column) {
+    return getBlockKey(column, table.getCurrentCodecs());
+  }
+
+  public BlockKey getBlockKey(Column column, TableCodecs.Generation codecs) {
+    TableSchema schema = table.getSchema();
+    return column.fieldId() == schema.timeFieldId()
+        ? Structure.TIMES
+        : column.fieldId() == schema.bucketFieldId() ? Structure.KEYS : codecs.getCodec(column);
+  }
+
+  private boolean isRareBlock(BlockKey blockKey) {
+    return blockKey instanceof ColumnCodec codec
+        && !isPartial()
+        && table.getColumnUsage().isRare(codec.getFieldId())
+        && !(table.getClusterColumn() instanceof Column cluster
+            && cluster.fieldId() == codec.getFieldId());
+  }
+
+  /** Returns the cost that does not depend on the block's size, as an equivalent size. */
+  private long estimateRebuildCost(BlockKey blockKey) {
+    double bytesPerRow =
+        switch (blockKey) {
+          case Structure.TIMES -> COLUMN_COST_BYTES_PER_ROW * getFetchCostFactor();
+          case Structure _ -> ORDER_COST_BYTES_PER_ROW * getFetchCostFactor();
+          case BlockKey.ColumnValues _ -> COLUMN_COST_BYTES_PER_ROW * getFetchCostFactor();
+          case BlockKey.Index _ ->
+              table.getIndexCosts().estimateNanosPerRow(blockKey) / NANOS_PER_COST_BYTE;
+        };
+    long requestCount = blockKey instanceof BlockKey.Index ? 1 : files.size();
+    return REQUEST_COST_BYTES * requestCount + (long) (bytesPerRow * estimatedRowCount);
+  }
+
+  private double getFetchCostFactor() {
+    if (fetchCostFactor == 0 && !isPartial()) {
+      fetchCostFactor =
+          files.stream()
+                  .mapToDouble(
+                      file ->
+                          file.rowCount()
+                              * (file.level() > 0 && table.getReaders().isLocal(file)
+                                  ? 1.0
+                                  : REMOTE_COST_FACTOR))
+                  .sum()
+              / Math.max(1, files.stream().mapToLong(DataFile::rowCount).sum());
+    }
+    return fetchCostFactor;
+  }
+}

@@ -1,0 +1,312 @@
+package io.loglake.cache.segment;
+
+import io.loglake.cache.ReadContext;
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.TableCache;
+import io.loglake.cache.block.Block;
+import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.shard.FileSet;
+import io.loglake.core.BackgroundThreads;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.Column;
+import io.micrometer.core.instrument.Counter;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds segment blocks, most urgent first. A segment has one build at a time, and each skips what
+ * is cached by then, which merges concurrent misses. {@link LoadMemory} bounds their heap. There
+ * are more threads than cores, so that fetching overlaps decoding. Small segments and lookups have
+ * their own threads, so they never wait behind a cold scan. Thread-safe.
+ */
+public final class SegmentLoader implements AutoCloseable {
+  public static final int SMALL_SEGMENT_ROWS = 100_000;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  /** The arrays that sort a segment or encode one of its columns. */
+  private static final int BUILD_BYTES_PER_ROW = 24;
+
+  /** With the request that follows, a block still counts as requested once. */
+  private static final float READ_AHEAD_SCORE = 0.9f;
+
+  private final ThreadPoolExecutor lookupLoads;
+  private final ThreadPoolExecutor smallLoads;
+  private final ThreadPoolExecutor largeLoads;
+  private final AtomicLong nextSequence = new AtomicLong();
+  private final Counter remoteBytes;
+  private final LoadMemory memory;
+
+  /** The CPU time of large loads of evicted blocks for scans, and the time of their disk reads. */
+  private final LongAdder missNanos = new LongAdder();
+
+  /** The CPU time of the other large loads for scans, which shared scans would not save. */
+  private final LongAdder firstLoadNanos = new LongAdder();
+
+  /** Referenced blocks, which the receiver must release, and the bytes fetched to build them. */
+  public record Result(Map<BlockKey, Block> blocks, long fetchedBytes) {
+    public void releaseBlocks() {
+      blocks.values().forEach(Block::release);
+    }
+  }
+
+  private record Task(ReadPriority priority, long sequence, Runnable action)
+      implements Runnable, Comparable<Task> {
+    @Override
+    public void run() {
+      action.run();
+    }
+
+    @Override
+    public int compareTo(Task other) {
+      return priority != other.priority
+          ? priority.compareTo(other.priority)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
+
+  public SegmentLoader(NodeContext node) {
+    lookupLoads = createUrgentExecutor("cache-lookup-load-", 4 * node.coreCount() + 12);
+    smallLoads = createUrgentExecutor("cache-small-load-", 2 * node.coreCount() + 4);
+    largeLoads =
+        createExecutor(
+            BackgroundThreads.createFactory("cache-large-load-"), 2 * node.coreCount() + 1);
+    memory = new LoadMemory(node.heapBytes() / 4);
+    node.meterRegistry()
+        .gauge("loglake.cache.load.memory.bytes", memory, LoadMemory::getReservedBytes);
+    node.meterRegistry()
+        .more()
+        .counter(
+            "loglake.cache.miss.seconds",
+            List.of(),
+            missNanos,
+            nanos -> (nanos.sum() + firstLoadNanos.sum()) / 1e9);
+
+    remoteBytes = node.meterRegistry().counter("loglake.cache.loaded.bytes");
+    node.meterRegistry()
+        .gauge("loglake.cache.queued.loads", largeLoads, executor -> executor.getQueue().size());
+  }
+
+  public LoadMemory getMemory() {
+    return memory;
+  }
+
+  public LongAdder getMissNanos() {
+    return missNanos;
+  }
+
+  /**
+   * Acquires the block {@code blockKey}, and loads it and the missing {@code columns} if necessary.
+   */
+  public CompletableFuture<Result> requestLoad(
+      Segment segment,
+      BlockKey blockKey,
+      List<Column> columns,
+      ReadPriority priority,
+      float score) {
+    boolean isReload =
+        segment.blocks.wasEvicted(blockKey)
+            || segment.listBlockKeys(columns).stream().anyMatch(segment.blocks::wasEvicted);
+    return requestBuild(
+        segment,
+        priority,
+        score,
+        isReload,
+        builder -> builder.loadFromFiles(blockKey, addSharedColumns(segment, columns), priority));
+  }
+
+  /**
+   * Like {@link #requestLoad}, but an idle large segment is built on the calling thread. The query
+   * scheduler then charges the load to the scan, and bounds the share of all such loads.
+   */
+  public CompletableFuture<Result> loadRareColumns(
+      Segment segment, BlockKey blockKey, List<Column> columns) {
+    Consumer<SegmentBuilder> action =
+        builder -> builder.loadFromFiles(blockKey, columns, ReadPriority.SCAN);
+    CompletableFuture<Result> result = new CompletableFuture<>();
+    Runnable build =
+        () -> runBuild(segment, SegmentReader.RARE_BLOCK_SCORE, action, firstLoadNanos, result);
+    if (isSmall(segment) || tryRunExclusively(segment, build) != null) {
+      submitBuild(segment, ReadPriority.SCAN, nextSequence.getAndIncrement(), build);
+    }
+    return result;
+  }
+
+  /**
+   * Starts a load that no reader waits for yet, unless the segment already has one, or is large and
+   * a column is rare.
+   */
+  public void readAhead(
+      Segment segment, BlockKey blockKey, List<Column> columns, ReadContext context) {
+    boolean isRare = context.isCostly() || columns.stream().anyMatch(segment.table::isRareColumn);
+    if ((!isRare || isSmall(segment)) && segment.hasReadAhead.compareAndSet(false, true)) {
+      var _ =
+          requestLoad(segment, blockKey, columns, context.getPriority(), READ_AHEAD_SCORE)
+              .thenAccept(
+                  result -> {
+                    result.releaseBlocks();
+                    if (result.fetchedBytes > 0) {
+                      context.recordMiss(result.fetchedBytes);
+                    }
+                  })
+              .whenComplete((_, _) -> segment.hasReadAhead.set(false));
+    }
+  }
+
+  public CompletableFuture<Result> requestBuild(
+      Segment segment, ReadPriority priority, float score, Consumer<SegmentBuilder> action) {
+    return requestBuild(segment, priority, score, false, action);
+  }
+
+  private CompletableFuture<Result> requestBuild(
+      Segment segment,
+      ReadPriority priority,
+      float score,
+      boolean isReload,
+      Consumer<SegmentBuilder> action) {
+    LongAdder cpuNanos =
+        priority != ReadPriority.SCAN ? null : isReload ? missNanos : firstLoadNanos;
+    CompletableFuture<Result> result = new CompletableFuture<>();
+    submitBuild(
+        segment,
+        priority,
+        nextSequence.getAndIncrement(),
+        () -> runBuild(segment, score, action, cpuNanos, result));
+    return result;
+  }
+
+  /** Adds the CPU time of a large build to {@code cpuNanos}, unless that is null. */
+  private void runBuild(
+      Segment segment,
+      float score,
+      Consumer<SegmentBuilder> action,
+      @Nullable LongAdder cpuNanos,
+      CompletableFuture<Result> result) {
+    Map<BlockKey, Block> blocks = new HashMap<>();
+    try {
+
+      SegmentBuilder builder = new SegmentBuilder(segment, blocks, score);
+      long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+      if (segment.keys != null) {
+        action.accept(builder);
+      } else {
+        memory.runReserved(
+            isSmall(segment), estimateBuildBytes(segment), () -> action.accept(builder));
+      }
+      if (cpuNanos != null && !isSmall(segment)) {
+        cpuNanos.add(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+      }
+      remoteBytes.increment((double) builder.getFetchedBytes());
+      result.complete(new Result(blocks, builder.getFetchedBytes()));
+    } catch (RuntimeException | Error failure) {
+      blocks.values().forEach(Block::release);
+      result.completeExceptionally(failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    // Queued loads still run, so that no request is left pending.
+    List.of(lookupLoads, smallLoads, largeLoads).forEach(ThreadPoolExecutor::shutdown);
+  }
+
+  private void submitBuild(Segment segment, ReadPriority priority, long sequence, Runnable build) {
+    Executor executor =
+        isLookup(segment) ? lookupLoads : isSmall(segment) ? smallLoads : largeLoads;
+    executor.execute(
+        new Task(
+            priority,
+            sequence,
+            () -> {
+              CompletableFuture<Void> runningBuild = tryRunExclusively(segment, build);
+              if (runningBuild != null) {
+                var _ = runningBuild.thenRun(() -> submitBuild(segment, priority, sequence, build));
+              }
+            }));
+  }
+
+  /**
+   * Runs {@code build} and returns null, or returns the completion of the segment's running build.
+   */
+  private static @Nullable CompletableFuture<Void> tryRunExclusively(
+      Segment segment, Runnable build) {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    CompletableFuture<Void> runningBuild =
+        segment.runningBuild.compareAndExchange(null, completion);
+    if (runningBuild == null) {
+      build.run();
+      segment.runningBuild.set(null);
+      completion.complete(null);
+    }
+    return runningBuild;
+  }
+
+  /** While the cache fills, one request fetches what the other scans of the shard will need. */
+  private static List<Column> addSharedColumns(Segment segment, List<Column> columns) {
+    TableCache table = segment.table;
+    return !segment.isPartial()
+            && table.getBlocks().hasFreeMemory()
+            && segment.origin == null
+            && table.getOwnedShards().contains(segment.shard)
+        ? Stream.concat(
+                columns.stream(),
+                table.getColumnUsage().getLocalColumnsInUse(table.getClock().millis()).stream())
+            .toList()
+        : columns;
+  }
+
+  /** Counts the compressed pages of all columns, which bounds those that a build fetches. */
+  private static long estimateBuildBytes(Segment segment) {
+    long pageBytesPerRow =
+        segment.files.stream()
+            .mapToLong(file -> file.sizeBytes() / Math.max(1, file.rowCount()))
+            .max()
+            .orElse(0);
+    return segment.estimatedRowCount * (BUILD_BYTES_PER_ROW + pageBytesPerRow);
+  }
+
+  /** Returns whether {@code segment} has only a few pages of some keys or values. */
+  public static boolean isLookup(Segment segment) {
+    return segment.isPartial() && isSmall(segment);
+  }
+
+  private static boolean isSmall(Segment segment) {
+    return segment.files.stream()
+        .allMatch(
+            file ->
+                segment.estimatedRowCount * FileSet.computeRowWeight(file) < SMALL_SEGMENT_ROWS);
+  }
+
+  /** Starts all threads now, as one that a scan started would inherit the scan's low priority. */
+  private static ThreadPoolExecutor createUrgentExecutor(String namePrefix, int threadCount) {
+    ThreadPoolExecutor executor =
+        createExecutor(Thread.ofPlatform().daemon().name(namePrefix, 0).factory(), threadCount);
+    executor.prestartAllCoreThreads();
+    return executor;
+  }
+
+  private static ThreadPoolExecutor createExecutor(ThreadFactory threads, int threadCount) {
+    return new ThreadPoolExecutor(
+        threadCount,
+        threadCount,
+        0,
+        TimeUnit.SECONDS,
+        new PriorityBlockingQueue<>(),
+        threads,
+        (task, _) -> task.run());
+  }
+}

@@ -1,0 +1,159 @@
+package io.loglake.cache.shard;
+
+import io.loglake.cache.TableCache;
+import io.loglake.cache.segment.Segment;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableSchema;
+import io.loglake.format.SecondaryIndexes;
+import io.loglake.format.ValueSearch;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/**
+ * Files whose rows in one shard are cached together: one segment, or the parts of one large file.
+ */
+public final class FileSet {
+  /**
+   * A segment is built one column at a time on the heap, so a column wider than this limits its
+   * rows.
+   */
+  private static final int WIDE_COLUMN_BYTES = 256;
+
+  private static final int WIDE_COLUMN_BYTES_PER_WEIGHT = 32;
+
+  private static final long MIN_WIDE_RUN_FILE_BYTES = 1 << 30;
+
+  /** Bounds the heap of a sort, which is largest if all rows have one bucket key. */
+  private static final long MAX_SORT_BYTES_PER_ROW = 100;
+
+  final List<DataFile> files;
+  final List<Segment> segments;
+  final long estimatedRowCount;
+  final long maxTimeMillis;
+
+  /** Whether new views may use this set. The shard's lock guards it. */
+  boolean isPublished;
+
+  volatile long lastUseMillis;
+
+  /** The indexes of each file; empty until a search has opened the files. */
+  volatile List<SecondaryIndexes> secondaryIndexes = List.of();
+
+  private final Map<Integer, SearchHistory> searchesByFieldId = new ConcurrentHashMap<>();
+
+  FileSet(TableCache table, Shard shard, List<DataFile> files) {
+    this.files = List.copyOf(files);
+    estimatedRowCount = files.stream().mapToLong(file -> estimateRowCount(file, shard)).sum();
+    maxTimeMillis = files.stream().mapToLong(file -> file.times().maxMillis()).max().orElseThrow();
+    int partCount =
+        files.size() > 1
+            ? 1
+            : (int)
+                Math.max(
+                    1,
+                    Math.round(
+                        (double) estimateWeight(table, files.getFirst(), shard)
+                            / table.getSegmentRows()));
+    segments =
+        IntStream.range(0, partCount)
+            .mapToObj(
+                part ->
+                    new Segment(
+                        table,
+                        shard,
+                        this.files,
+                        part,
+                        partCount,
+                        estimatedRowCount / partCount,
+                        null))
+            .toList();
+  }
+
+  public List<DataFile> getFiles() {
+    return files;
+  }
+
+  public long getMaxTimeMillis() {
+    return maxTimeMillis;
+  }
+
+  public List<Segment> getSegments() {
+    return segments;
+  }
+
+  /**
+   * Returns the estimated row count, scaled up for wide rows so that segments stay small in bytes.
+   */
+  static long estimateWeight(TableCache table, DataFile file, Shard shard) {
+    long rowCount = estimateRowCount(file, shard);
+    double sortShare =
+        (double) rowCount
+            * MAX_SORT_BYTES_PER_ROW
+            / table.getLoader().getMemory().getMaxBuildBytes();
+    return Math.max(
+        (long) (sortShare * table.getSegmentRows()),
+        rowCount
+            * Math.max(
+                computeRowWeight(file), file.sizeBytes() / Math.max(1, file.rowCount()) / 48));
+  }
+
+  /** Returns how many ordinary rows take as much heap to decode as one row of {@code file}. */
+  public static int computeRowWeight(DataFile file) {
+    return file.widestColumnBytes() > WIDE_COLUMN_BYTES
+        ? file.widestColumnBytes() / WIDE_COLUMN_BYTES_PER_WEIGHT
+        : 1;
+  }
+
+  /**
+   * Returns whether a few adjacent rows of {@code file} may hold over 32 MiB of text although its
+   * width says less. The width is then 32 times the mean.
+   */
+  public static boolean mayHaveWideRun(DataFile file) {
+    return computeRowWeight(file) > 1
+        && file.widestColumnBytes() * file.rowCount() > MIN_WIDE_RUN_FILE_BYTES;
+  }
+
+  private static long estimateRowCount(DataFile file, Shard shard) {
+    long ordinaryRowCount = file.rowCount();
+    long hotRowCount = 0;
+    for (Map.Entry<Integer, Long> hotBucket : file.hotBucketRowCounts().entrySet()) {
+      ordinaryRowCount -= hotBucket.getValue();
+      hotRowCount += shard.buckets().contains(hotBucket.getKey()) ? hotBucket.getValue() : 0;
+    }
+    int overlap =
+        Math.min(file.buckets().end(), shard.buckets().end())
+            - Math.max(file.buckets().start(), shard.buckets().start());
+    return 1
+        + (ordinaryRowCount * overlap / file.buckets().getBucketCount() + hotRowCount)
+            / shard.stripeCount();
+  }
+
+  /** Returns false if most rows are known to be in files that do not support {@code search}. */
+  boolean mayBeSearched(ValueSearch search, Shard shard) {
+    List<SecondaryIndexes> indexes = secondaryIndexes;
+    return 2
+            * IntStream.range(0, indexes.size())
+                .filter(file -> !search.isSupported(indexes.get(file)))
+                .mapToLong(file -> estimateRowCount(files.get(file), shard))
+                .sum()
+        < estimatedRowCount;
+  }
+
+  /** Returns whether the bounds of all files are known to exclude the values of {@code search}. */
+  boolean isOutOfBounds(ValueSearch search) {
+    List<SecondaryIndexes> indexes = secondaryIndexes;
+    return !indexes.isEmpty() && indexes.stream().allMatch(search::isOutOfBounds);
+  }
+
+  SearchHistory getSearches(Column column) {
+    return searchesByFieldId.computeIfAbsent(column.fieldId(), _ -> new SearchHistory());
+  }
+
+  public boolean isFresh() {
+    return files.getFirst().level() == 0;
+  }
+}

@@ -1,0 +1,159 @@
+package io.loglake.cache.shard;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.loglake.cache.KeySearch;
+import io.loglake.cache.ReadContext;
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.block.Block;
+import io.loglake.cache.block.BlockCache;
+import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.segment.Segment;
+import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.Buckets;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.Vectors;
+import io.loglake.format.DataFileWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Small segments with the pages of a few keys, which answer lookups on file sets that are not in
+ * memory. Thread-safe.
+ */
+public final class KeySegments {
+  /** More keys load the segment, unless their pages have under half of its rows. */
+  private static final int MAX_KEY_COUNT = 16;
+
+  private static final long ROWS_PER_KEY_PAGE = 2L * DataFileWriter.COMPACTED_PAGE_ROWS;
+  private static final int MAX_SEGMENT_COUNT = 2000;
+  private static final int MIN_MISS_COUNT = 32;
+
+  /** Loading this many rows of a segment costs about as much as one lookup on its pages. */
+  private static final int LOADED_ROWS_PER_MISS = 8192;
+
+  /** Long enough for the passes of one lookup to share a segment. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Cache<KeysInSet, Segment> segments;
+
+  private record KeysInSet(FileSet set, List<@Nullable Object> keys) {}
+
+  public KeySegments(BlockCache blocks) {
+    segments =
+        Caffeine.newBuilder()
+            .maximumSize(MAX_SEGMENT_COUNT)
+            .expireAfterAccess(IDLE_TIMEOUT)
+            .<KeysInSet, Segment>removalListener(
+                (_, segment, _) -> blocks.dropGroup(Objects.requireNonNull(segment).getBlocks()))
+            .build();
+  }
+
+  /**
+   * Returns segments with all rows of {@code set} that have one of {@code keys}, for a lookup that
+   * reads whole blocks of {@code columns}.
+   */
+  public List<Segment> findSegments(
+      FileSet set, ColumnVector keys, List<Column> columns, ReadContext context) {
+    if (keys.size()
+            > Math.max(
+                MAX_KEY_COUNT, set.estimatedRowCount / (ROWS_PER_KEY_PAGE * set.files.size()))
+        || set.segments.stream().allMatch(segment -> segment.isReadyForLookup(columns))
+        || isHot(set, keys)) {
+      return set.segments;
+    }
+    if (set.segments.stream().allMatch(segment -> lacksKeys(segment, keys, context))) {
+      return List.of();
+    }
+    set.segments.forEach(segment -> recordMiss(segment, columns));
+    Segment whole = set.segments.getFirst();
+    TableSchema schema = whole.getTable().getSchema();
+    DataType type = schema.getColumn(schema.bucketFieldId()).type();
+    KeysInSet keysInSet =
+        new KeysInSet(
+            set,
+            IntStream.range(0, keys.size())
+                .mapToObj(position -> Vectors.getValue(keys, type, position))
+                .toList());
+    return List.of(segments.get(keysInSet, _ -> whole.selectKeys(keys)));
+  }
+
+  /** The keys of a segment are small, so they stay cached when its columns are evicted. */
+  private static boolean lacksKeys(Segment segment, ColumnVector keys, ReadContext context) {
+    if (!segment.getBlocks().isQuickToRead(BlockKey.Structure.RUNS)
+        || !segment.getBlocks().isQuickToRead(BlockKey.Structure.KEYS)) {
+      return false;
+    }
+    try (SegmentReader reader = new SegmentReader(segment, List.of(), context, _ -> {})) {
+      return new KeySearch(reader, keys).findRuns().isEmpty();
+    }
+  }
+
+  /** Brings a segment into memory once reading its pages has cost as much as loading it. */
+  private static void recordMiss(Segment segment, List<Column> columns) {
+    int missCount = segment.getLookupMissCount().incrementAndGet();
+    if (missCount != MIN_MISS_COUNT + segment.getEstimatedRowCount() / LOADED_ROWS_PER_MISS) {
+      return;
+    }
+    List<BlockKey> blockKeys = segment.listBlockKeys(columns);
+    BlockKey missingKey =
+        blockKeys.stream()
+            .filter(blockKey -> !segment.getBlocks().contains(blockKey))
+            .findFirst()
+            .orElse(BlockKey.Structure.RUNS);
+    var _ =
+        segment
+            .getTable()
+            .getLoader()
+            .requestBuild(
+                segment,
+                ReadPriority.BACKGROUND,
+                missCount,
+                builder -> {
+                  builder.loadFromFiles(missingKey, columns, ReadPriority.BACKGROUND);
+                  blockKeys.stream()
+                      .map(
+                          blockKey ->
+                              segment
+                                  .getTable()
+                                  .getBlocks()
+                                  .tryAcquire(segment.getBlocks(), blockKey, missCount))
+                      .filter(Objects::nonNull)
+                      .forEach(Block::release);
+                })
+            .thenAccept(SegmentLoader.Result::releaseBlocks)
+            .whenComplete((_, _) -> segment.getLookupMissCount().set(0));
+  }
+
+  public void dropExpiredSegments() {
+    segments.cleanUp();
+  }
+
+  /**
+   * Returns whether the keys may have so many of the rows of {@code set} that it is worth caching.
+   */
+  private static boolean isHot(FileSet set, ColumnVector keys) {
+    long rowCount = 0;
+    for (int position = 0; position < keys.size(); position++) {
+      int bucket = Buckets.computeBucket(keys, position);
+      for (DataFile file : set.files) {
+        rowCount +=
+            file.buckets().contains(bucket)
+                ? file.hotBucketRowCounts()
+                        .getOrDefault(bucket, file.rowCount() / file.buckets().getBucketCount())
+                    * FileSet.computeRowWeight(file)
+                : 0;
+      }
+    }
+    return rowCount > SegmentLoader.SMALL_SEGMENT_ROWS
+        || set.files.stream().anyMatch(FileSet::mayHaveWideRun);
+  }
+}

@@ -1,0 +1,489 @@
+package io.loglake.cache.shard;
+
+import io.loglake.cache.ShardView;
+import io.loglake.cache.TableCache;
+import io.loglake.cache.segment.Segment;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Covers the files of a snapshot with the file sets that are cached for one shard. Compaction keeps
+ * the rows, so until its output is warm, a view substitutes the cached input for it. Thread-safe.
+ */
+public final class ShardCache {
+  /** How long a file set outlives its last view, for queries on slightly older snapshots. */
+  private static final long RETIREMENT_MILLIS = 20_000;
+
+  /** How long a shard that this node does not own counts as active after a query. */
+  private static final long ACTIVE_MILLIS = 10_000;
+
+  /** The {@link CompactedCover} is rebuilt when it lacks more compacted files than this. */
+  private static final int MAX_UNCOVERED_FILE_COUNT = 32;
+
+  final TableCache table;
+  final Shard shard;
+  private final AtomicBoolean isUnderMaintenance = new AtomicBoolean();
+
+  /** The number of running shared scans of this shard. */
+  private final AtomicInteger retentionCount = new AtomicInteger();
+
+  private volatile long lastQueryMillis;
+
+  private final long creationMillis;
+
+  /** The columns for which the last round of maintenance found nothing large left to prefetch. */
+  volatile List<Column> warmColumns = List.of();
+
+  volatile long lastAdoptionMillis;
+
+  /** Whether the last attempt to load the output of a compaction failed. */
+  volatile boolean isAdoptionFailing;
+
+  private final Map<List<String>, FileSet> setsByPaths = new HashMap<>();
+  private final Map<String, Integer> publishedCountByPath = new HashMap<>();
+  private final Map<ViewKey, ShardView> views = new ConcurrentHashMap<>();
+
+  private long noSubstitutionUntilMillis;
+  private CompactedCover compactedCover = CompactedCover.EMPTY;
+  private final ScanHorizon horizon = new ScanHorizon();
+
+  private record ViewKey(long version, boolean allowsReplacedFiles) {}
+
+  public ShardCache(TableCache table, Shard shard) {
+    this.table = table;
+    this.shard = shard;
+    creationMillis = table.getClock().millis();
+  }
+
+  public long getCreationMillis() {
+    return creationMillis;
+  }
+
+  public boolean isAdoptionFailing() {
+    return isAdoptionFailing;
+  }
+
+  public long getLastQueryMillis() {
+    return lastQueryMillis;
+  }
+
+  public void setLastQueryMillis(long lastQueryMillis) {
+    this.lastQueryMillis = lastQueryMillis;
+  }
+
+  public AtomicInteger getRetentionCount() {
+    return retentionCount;
+  }
+
+  public Shard getShard() {
+    return shard;
+  }
+
+  public TableCache getTable() {
+    return table;
+  }
+
+  public List<Column> getWarmColumns() {
+    return warmColumns;
+  }
+
+  public void setWarmColumns(List<Column> warmColumns) {
+    this.warmColumns = warmColumns;
+  }
+
+  /** Returns false if a round of maintenance is still running. */
+  public boolean tryStartMaintenance() {
+    return isUnderMaintenance.compareAndSet(false, true);
+  }
+
+  public void finishMaintenance() {
+    isUnderMaintenance.set(false);
+  }
+
+  public boolean hasRecentQuery() {
+    return table.getClock().millis() - lastQueryMillis < ACTIVE_MILLIS;
+  }
+
+  public synchronized List<Segment> listSegments() {
+    return setsByPaths.values().stream().flatMap(set -> set.segments.stream()).toList();
+  }
+
+  /** Returns the published sets above level 0 that have been loaded. */
+  public synchronized List<FileSet> listCompactedSets() {
+    return setsByPaths.values().stream()
+        .filter(set -> set.isPublished && !set.isFresh())
+        .filter(set -> set.segments.stream().anyMatch(segment -> segment.getOrigin() != null))
+        .toList();
+  }
+
+  /** Notes that a scan, not a lookup, reads {@code times}. */
+  public void recordScan(TimeRange times) {
+    horizon.recordScan(times.minMillis());
+  }
+
+  /**
+   * Returns the times that recent scans of the table on this node have read, if there were several.
+   */
+  Optional<TimeRange> findScannedTimes() {
+    long horizonMillis =
+        table.getShards().values().stream()
+            .mapToLong(other -> other.horizon.getHorizonMillis())
+            .min()
+            .orElse(ScanHorizon.UNKNOWN);
+    return horizonMillis == ScanHorizon.UNKNOWN
+        ? Optional.empty()
+        : Optional.of(new TimeRange(horizonMillis, Long.MAX_VALUE));
+  }
+
+  /**
+   * Returns the sets of the latest view that recent scans read, newest first; without scans, all.
+   */
+  List<FileSet> listScannedSets() {
+    return getView(table.getLatest(), true)
+        .getFileSetsSince(findScannedTimes().orElse(TimeRange.ALL).minMillis());
+  }
+
+  /** Returns the cached bytes of the sets that queries now read, in either tier. */
+  public long measureSizeBytes() {
+    if (table.getColumnUsage().getColumnsInUse(table.getClock().millis()).isEmpty()) {
+      return 0;
+    }
+    return listScannedSets().stream()
+        .flatMap(set -> set.segments.stream())
+        .mapToLong(segment -> segment.getBlocks().getSizeBytes(ShardMaintenance.MIN_NEEDED_SCORE))
+        .sum();
+  }
+
+  /** Lets the sets that only earlier queries used expire. */
+  public synchronized void dropViews() {
+    views.clear();
+  }
+
+  public ShardView getView(TableSnapshot snapshot, boolean allowsReplacedFiles) {
+    ViewKey key = new ViewKey(snapshot.getVersion(), allowsReplacedFiles);
+    ShardView view = views.get(key);
+    if (view == null) {
+      view = createView(key, snapshot.findFiles(shard.buckets(), TimeRange.ALL));
+    }
+    view.setLastUseMillis(table.getClock().millis());
+    return view;
+  }
+
+  /**
+   * Returns published sets that cover what they can of {@code files}, and new sets for the rest.
+   */
+  synchronized List<FileSet> coverFiles(Collection<DataFile> files) {
+    Map<String, DataFile> uncovered = indexFiles(files);
+    List<FileSet> cover = coverWithPublishedSets(uncovered);
+    cover.addAll(packFiles(uncovered.values()));
+    return cover;
+  }
+
+  /** Publishes new sets for those of {@code files} that no published set has. */
+  public synchronized List<FileSet> addFiles(List<DataFile> files) {
+    List<FileSet> sets =
+        packFiles(
+            files.stream()
+                .filter(file -> overlaps(file) && !publishedCountByPath.containsKey(file.path()))
+                .toList());
+    sets.forEach(this::markPublished);
+    return sets;
+  }
+
+  /** Makes new views use {@code sets}. */
+  public synchronized void publishSets(List<FileSet> sets) {
+    if (sets.stream().anyMatch(set -> !set.isPublished)) {
+      markViewsUsed();
+      views.clear();
+    }
+    sets.forEach(this::markPublished);
+  }
+
+  /**
+   * Returns a view for a task whose reads of some files have failed. Each such file is a set of its
+   * own, so that the task can prune it and still read the files that were packed with it.
+   */
+  public ShardView createIsolatingView(TableSnapshot snapshot, Predicate<DataFile> isUnreadable) {
+    ShardView view = getView(snapshot, true);
+    if (view.hasReplacedFiles()) {
+      ShardView ownView = getView(snapshot, false);
+      if (!ownView.listFiles(isUnreadable).containsAll(view.listFiles(isUnreadable))) {
+        view = ownView;
+      }
+    }
+    return new ShardView(
+        this,
+        view.getFileSets().stream()
+            .flatMap(
+                set ->
+                    set.files.stream().anyMatch(isUnreadable)
+                        ? set.files.stream().map(file -> getFileSet(List.of(file)))
+                        : Stream.of(set))
+            .toList(),
+        view.hasReplacedFiles());
+  }
+
+  /**
+   * Makes new views read the files of {@code snapshot} that {@code view} lacks, once these have
+   * been opened. If they are unreachable, the cached input of their compaction is the only usable
+   * copy.
+   */
+  public CompletableFuture<Void> stopUsingReplacedFiles(ShardView view, TableSnapshot snapshot) {
+    Set<DataFile> cachedFiles = Set.copyOf(view.listFiles(_ -> true));
+    return CompletableFuture.allOf(
+            getView(snapshot, false).listFiles(file -> !cachedFiles.contains(file)).stream()
+                .map(table.getReaders()::openReader)
+                .toArray(CompletableFuture[]::new))
+        .thenRun(this::suspendSubstitution)
+        .exceptionally(_ -> null);
+  }
+
+  private synchronized void suspendSubstitution() {
+    if (!isAdoptionFailing) {
+      noSubstitutionUntilMillis = table.getClock().millis() + RETIREMENT_MILLIS;
+      views.clear();
+    }
+  }
+
+  /** Returns the set of exactly {@code files}, in this order. */
+  public synchronized FileSet getFileSet(List<DataFile> files) {
+    FileSet set =
+        setsByPaths.computeIfAbsent(getPaths(files), _ -> new FileSet(table, shard, files));
+    set.lastUseMillis = table.getClock().millis();
+    return set;
+  }
+
+  /** Drops the views and file sets that are out of use, except the newest view. */
+  public void dropUnusedSets() {
+    long cutoffMillis = table.getClock().millis() - RETIREMENT_MILLIS;
+    List<FileSet> unused;
+    synchronized (this) {
+      long newestVersion = views.keySet().stream().mapToLong(ViewKey::version).max().orElse(0);
+      markViewsUsed();
+      views
+          .entrySet()
+          .removeIf(
+              entry ->
+                  entry.getKey().version < newestVersion
+                      && entry.getValue().getLastUseMillis()
+                          < cutoffMillis + RETIREMENT_MILLIS / 2);
+      unused =
+          setsByPaths.values().stream().filter(set -> set.lastUseMillis < cutoffMillis).toList();
+    }
+    dropSets(unused);
+  }
+
+  public void dropAllSets() {
+    List<FileSet> sets;
+    synchronized (this) {
+      views.clear();
+      sets = List.copyOf(setsByPaths.values());
+    }
+    dropSets(sets);
+  }
+
+  private void dropSets(List<FileSet> sets) {
+    synchronized (this) {
+      for (FileSet set : sets) {
+        if (setsByPaths.remove(getPaths(set.files), set) && set.isPublished) {
+          invalidateCover(set);
+          set.files.forEach(
+              file ->
+                  publishedCountByPath.computeIfPresent(
+                      file.path(), (_, count) -> count == 1 ? null : count - 1));
+        }
+      }
+    }
+    sets.forEach(
+        set -> set.segments.forEach(segment -> table.getBlocks().dropGroup(segment.getBlocks())));
+  }
+
+  private synchronized ShardView createView(ViewKey key, List<DataFile> files) {
+    ShardView view = views.get(key);
+    if (view != null) {
+      return view;
+    }
+    List<DataFile> uncovered = compactedCover.findUncoveredFiles(files);
+    List<FileSet> reusedSets = uncovered == null ? List.of() : compactedCover.sets;
+    List<DataFile> otherFiles = uncovered == null ? files : uncovered;
+    if (key.allowsReplacedFiles && table.getClock().millis() >= noSubstitutionUntilMillis) {
+      view = createViewOfReplacedFiles(otherFiles, reusedSets);
+    }
+    if (view == null) {
+      List<FileSet> cover = coverFiles(otherFiles);
+      // A view that refuses a warm substitute must not make other queries switch to cold sets.
+      if (key.allowsReplacedFiles) {
+        cover.forEach(this::markPublished);
+      }
+      cover.addAll(reusedSets);
+      view = new ShardView(this, cover, false);
+    }
+    if (key.allowsReplacedFiles
+        && otherFiles.stream().filter(file -> file.level() > 0).count()
+            > MAX_UNCOVERED_FILE_COUNT) {
+      compactedCover = new CompactedCover(view.getFileSets(), files);
+    }
+    view.setLastUseMillis(table.getClock().millis());
+    views.put(key, view);
+    return view;
+  }
+
+  private @Nullable ShardView createViewOfReplacedFiles(
+      List<DataFile> files, List<FileSet> reusedSets) {
+    Map<String, DataFile> uncovered = indexFiles(files);
+    boolean hasReplacedFiles = false;
+    for (TableChange compaction : table.getCompactionsNewestFirst()) {
+      List<DataFile> outputs = compaction.addedFiles().stream().filter(this::overlaps).toList();
+      if (outputs.stream().allMatch(file -> uncovered.containsKey(file.path()))
+          && outputs.stream().anyMatch(file -> !publishedCountByPath.containsKey(file.path()))
+          && hasCachedInputs(compaction)) {
+        outputs.forEach(file -> uncovered.remove(file.path()));
+        compaction.removedFiles().stream()
+            .filter(this::overlaps)
+            .forEach(file -> uncovered.put(file.path(), file));
+        hasReplacedFiles = true;
+      }
+    }
+    if (!hasReplacedFiles) {
+      return null;
+    }
+    List<FileSet> cover = coverWithPublishedSets(uncovered);
+    if (!indexFiles(files).keySet().containsAll(uncovered.keySet())) {
+      return null;
+    }
+    List<FileSet> newSets = packFiles(uncovered.values());
+    newSets.forEach(this::markPublished);
+    cover.addAll(newSets);
+    cover.addAll(reusedSets);
+    return new ShardView(this, cover, true);
+  }
+
+  private boolean hasCachedInputs(TableChange compaction) {
+    return compaction.removedFiles().stream()
+        .filter(this::overlaps)
+        .allMatch(
+            file -> {
+              TableChange producer = table.findCompaction(file);
+              return publishedCountByPath.containsKey(file.path())
+                  || (producer != null && hasCachedInputs(producer));
+            });
+  }
+
+  /**
+   * Takes the largest disjoint sets whose files are all in {@code uncovered}, and removes those.
+   */
+  private List<FileSet> coverWithPublishedSets(Map<String, DataFile> uncovered) {
+    List<FileSet> candidates = new ArrayList<>(setsByPaths.values());
+    candidates.sort(Comparator.comparingInt(set -> -set.files.size()));
+    List<FileSet> cover = new ArrayList<>();
+    for (FileSet set : candidates) {
+      if (set.isPublished
+          && set.files.stream().allMatch(file -> uncovered.containsKey(file.path()))) {
+        set.files.forEach(file -> uncovered.remove(file.path()));
+        cover.add(set);
+      }
+    }
+    markUsed(cover);
+    return cover;
+  }
+
+  /**
+   * Packs files that are close in time. Level-0 files stay apart, as compaction soon removes them.
+   */
+  private List<FileSet> packFiles(Collection<DataFile> files) {
+    List<FileSet> sets = new ArrayList<>();
+    List<DataFile> pack = new ArrayList<>();
+    long weight = 0;
+    for (DataFile file :
+        files.stream()
+            .sorted(
+                Comparator.comparing((DataFile file) -> file.level() == 0)
+                    .thenComparingLong(file -> file.times().maxMillis())
+                    .thenComparing(DataFile::path))
+            .toList()) {
+      long fileWeight = FileSet.estimateWeight(table, file, shard);
+      if (!pack.isEmpty()
+          && (weight + fileWeight > table.getSegmentRows()
+              || (file.level() == 0) != (pack.getFirst().level() == 0))) {
+        sets.add(getFileSet(pack));
+        pack = new ArrayList<>();
+        weight = 0;
+      }
+      pack.add(file);
+      weight += fileWeight;
+    }
+    if (!pack.isEmpty()) {
+      sets.add(getFileSet(pack));
+    }
+    return sets;
+  }
+
+  private void markPublished(FileSet set) {
+    set.lastUseMillis = table.getClock().millis();
+    if (!set.isPublished) {
+      set.isPublished = true;
+      invalidateCover(set);
+      set.files.forEach(file -> publishedCountByPath.merge(file.path(), 1, Integer::sum));
+    }
+  }
+
+  private void invalidateCover(FileSet changedSet) {
+    if (compactedCover.sharesFileWith(changedSet)) {
+      compactedCover = CompactedCover.EMPTY;
+    }
+  }
+
+  /** Views end with the same old sets, which are marked only once. */
+  private void markViewsUsed() {
+    List<FileSet> marked = List.of();
+    for (ShardView view : views.values()) {
+      List<FileSet> sets = view.getFileSets();
+      int sharedCount = 0;
+      while (sharedCount < Math.min(sets.size(), marked.size())
+          && sets.get(sets.size() - 1 - sharedCount)
+              == marked.get(marked.size() - 1 - sharedCount)) {
+        sharedCount++;
+      }
+      markUsed(sets.subList(0, sets.size() - sharedCount));
+      marked = sets;
+    }
+  }
+
+  private void markUsed(List<FileSet> sets) {
+    long nowMillis = table.getClock().millis();
+    sets.forEach(set -> set.lastUseMillis = nowMillis);
+  }
+
+  private boolean overlaps(DataFile file) {
+    return file.buckets().overlaps(shard.buckets());
+  }
+
+  private static Map<String, DataFile> indexFiles(Collection<DataFile> files) {
+    Map<String, DataFile> fileByPath = HashMap.newHashMap(files.size());
+    files.forEach(file -> fileByPath.put(file.path(), file));
+    return fileByPath;
+  }
+
+  private static List<String> getPaths(List<DataFile> files) {
+    return files.stream().map(DataFile::path).toList();
+  }
+}

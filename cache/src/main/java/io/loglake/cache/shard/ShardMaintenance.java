@@ -1,0 +1,347 @@
+package io.loglake.cache.shard;
+
+import io.loglake.cache.BackgroundReadContext;
+import io.loglake.cache.DictionaryLease;
+import io.loglake.cache.ReadContext;
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.ShardView;
+import io.loglake.cache.TableCache;
+import io.loglake.cache.block.Block;
+import io.loglake.cache.block.BlockKey.Structure;
+import io.loglake.cache.segment.Segment;
+import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * One round of background work on a shard: it warms the columns in use, switches to the output of
+ * compaction once that is warm, and merges small segments.
+ */
+public final class ShardMaintenance {
+  /** Lets prefetched blocks displace those of one-off scans before any query has asked for them. */
+  public static final float OWNED_SCORE = 16;
+
+  /**
+   * The least score of the columns in use of an owned shard, which keeps them above rare columns.
+   */
+  private static final float MIN_OWNED_SCORE = 1.5f;
+
+  /** Blocks with a lower score are rare or stale, and do not count as memory that a shard needs. */
+  static final float MIN_NEEDED_SCORE = 0.05f;
+
+  private static final float STANDBY_SCORE = 0.5f;
+  private static final long ADOPTION_INTERVAL_MILLIS = 10_000;
+
+  /** Segments below this size are always merged; above it, sizes grow by the merge ratio. */
+  public static final int MIN_SEGMENT_ROWS = 8192;
+
+  private static final int MERGE_RATIO = 2;
+  private static final float AGE_PENALTY = 2;
+  private static final int MAX_SEGMENTS_PER_ROUND = 2;
+  private static final double MAX_PREFETCHED_SHARE = 0.6;
+
+  private final ShardCache shard;
+  private final TableCache table;
+  private final List<Column> columns;
+  private final boolean isOwned;
+
+  public ShardMaintenance(ShardCache shard) {
+    this.shard = shard;
+    table = shard.table;
+    columns = table.getColumnUsage().getColumnsInUse(table.getClock().millis());
+    isOwned = table.getOwnedShards().contains(shard.shard);
+  }
+
+  /**
+   * Maintains a shard that this node owns or that queries have recently asked it for. A step that
+   * fails on an unreadable file does not hold back the others.
+   */
+  public void maintainActiveShard() {
+    LogLakeException lastFailure = null;
+    for (Runnable step :
+        List.<Runnable>of(
+            this::adoptCompactedFiles,
+            this::mergeSmallSets,
+            () -> shard.warmColumns = isOwned && warmOwnedSets() ? columns : List.of())) {
+      try {
+        step.run();
+      } catch (LogLakeException failure) {
+        lastFailure = failure;
+      }
+    }
+    if (lastFailure != null) {
+      throw lastFailure;
+    }
+  }
+
+  private void adoptCompactedFiles() {
+    TableSnapshot snapshot = table.getLatest();
+    ShardView view = shard.getView(snapshot, true);
+    shard.isAdoptionFailing = shard.isAdoptionFailing && view.hasReplacedFiles();
+    if (view.hasReplacedFiles() && isAdoptionDue()) {
+      List<FileSet> sets = shard.getView(snapshot, false).getFileSets();
+      Set<FileSet> warmSets = new HashSet<>(view.getFileSets());
+      try {
+        sets.stream()
+            .filter(set -> !warmSets.contains(set))
+            .forEach(
+                set ->
+                    runThrottled(
+                        set.estimatedRowCount,
+                        () -> set.segments.forEach(segment -> warmSegment(segment, OWNED_SCORE))));
+      } catch (LogLakeException failure) {
+        shard.isAdoptionFailing = true;
+        throw failure;
+      }
+      shard.publishSets(sets);
+      shard.isAdoptionFailing = false;
+      shard.lastAdoptionMillis = table.getClock().millis();
+    }
+  }
+
+  private void mergeSmallSets() {
+    for (List<FileSet> inputs : planMerges(shard.listScannedSets())) {
+      runThrottled(
+          inputs.stream().mapToLong(set -> set.estimatedRowCount).sum(), () -> mergeSets(inputs));
+    }
+  }
+
+  /**
+   * Copies the compacted files to the disk tier, within the node's budget. The few level-0 rows are
+   * fetched if the owner fails.
+   */
+  public void maintainStandbyShard() {
+    shard.dropViews();
+    List<FileSet> sets =
+        new ArrayList<>(
+            shard.coverFiles(
+                table.getLatest().findFiles(shard.shard.buckets(), TimeRange.ALL).stream()
+                    .filter(file -> file.level() > 0)
+                    .toList()));
+    sets.sort(Comparator.comparingLong(set -> -set.maxTimeMillis));
+    shard.publishSets(sets);
+    long horizonMillis = shard.findScannedTimes().orElse(TimeRange.ALL).minMillis();
+    sets.removeIf(set -> set.maxTimeMillis < horizonMillis);
+    for (Segment segment : listSegments(sets)) {
+      long rowCount = segment.getEstimatedRowCount();
+      if (!columns.isEmpty()
+          && !segment.listBlockKeys(columns).stream().allMatch(segment.getBlocks()::contains)
+          && table.getBlocks().hasFreeDisk()
+          && table
+                  .getStandbyRowBudget()
+                  .getAndUpdate(budget -> budget > 0 ? budget - rowCount : budget)
+              > 0) {
+        loadSegment(segment, columns, STANDBY_SCORE);
+      }
+    }
+  }
+
+  private boolean isAdoptionDue() {
+    return table.getClock().millis() - shard.lastAdoptionMillis >= ADOPTION_INTERVAL_MILLIS;
+  }
+
+  /**
+   * Limits the concurrency of large work that no query waits for, such as after a compaction of all
+   * shards.
+   */
+  private void runThrottled(long rowCount, Runnable action) {
+    int permitCount = rowCount < SegmentLoader.SMALL_SEGMENT_ROWS ? 0 : 1;
+    table.getLargeBuildPermits().acquireUninterruptibly(permitCount);
+    try {
+      action.run();
+    } finally {
+      table.getLargeBuildPermits().release(permitCount);
+    }
+  }
+
+  /**
+   * Warms the segments that scans read, newest first, while a tier has free space or the shard is
+   * below its share of the memory. Until scans show how far back they read, only that share is
+   * loaded. Stops after a few large ones, so that fresh rows get their turn, and returns whether it
+   * reached the end.
+   */
+  private boolean warmOwnedSets() {
+    double shareBytes =
+        MAX_PREFETCHED_SHARE
+            * table.getBlocks().getMemoryCapacityBytes()
+            / Math.max(1, table.getOwnedShards().size());
+    List<Segment> segments = listSegments(shard.listScannedSets());
+    boolean hasScans = shard.findScannedTimes().isPresent();
+    for (Segment segment : columns.isEmpty() ? List.<Segment>of() : segments) {
+      segment
+          .listBlockKeys(columns)
+          .forEach(blockKey -> segment.getBlocks().raiseScore(blockKey, MIN_OWNED_SCORE));
+    }
+    long loadedRowCount = 0;
+    for (int index = 0; index < segments.size() && !columns.isEmpty(); index++) {
+      Segment segment = segments.get(index);
+      boolean isPromotionDue =
+          !shard.warmColumns.containsAll(columns)
+              && table.getBlocks().hasFreeMemory()
+              && !segment.isInMemory(columns);
+      if (listNewColumns(segment).isEmpty() && !isPromotionDue) {
+        continue;
+      }
+      boolean mayExceedShare =
+          hasScans && (table.getBlocks().hasFreeMemory() || table.getBlocks().hasFreeDisk());
+      if (!mayExceedShare
+          && segments.subList(0, index).stream()
+                  .mapToLong(newer -> newer.getBlocks().getSizeBytes())
+                  .sum()
+              > shareBytes) {
+        break;
+      }
+      if (loadedRowCount >= MAX_SEGMENTS_PER_ROUND * (long) table.getSegmentRows()) {
+        return false;
+      }
+      // Older rows are expected to be read less often.
+      float score =
+          OWNED_SCORE
+              / (1
+                  + (float)
+                          segments.subList(0, index).stream()
+                              .mapToLong(newer -> newer.getEstimatedRowCount())
+                              .sum()
+                      / table.getSegmentRows()
+                      * AGE_PENALTY);
+      loadedRowCount +=
+          warmSegment(segment, hasScans ? score : MIN_OWNED_SCORE)
+              ? segment.getEstimatedRowCount()
+              : 0;
+      if (isPromotionDue) {
+        segment.listBlockKeys(columns).stream()
+            .map(blockKey -> table.getBlocks().tryAcquire(segment.getBlocks(), blockKey, score))
+            .filter(Objects::nonNull)
+            .forEach(Block::release);
+      }
+    }
+    return true;
+  }
+
+  private static List<Segment> listSegments(List<FileSet> sets) {
+    return sets.stream().flatMap(set -> set.segments.stream()).toList();
+  }
+
+  private List<Column> listNewColumns(Segment segment) {
+    return columns.stream()
+        .filter(column -> !segment.getPrefetchedFieldIds().contains(column.fieldId()))
+        .toList();
+  }
+
+  /**
+   * Loads the columns in use that were not prefetched before, and returns whether any was missing.
+   */
+  private boolean warmSegment(Segment segment, float score) {
+    List<Column> newColumns = listNewColumns(segment);
+    boolean isMissing =
+        segment.getOrigin() == null
+            || (!newColumns.isEmpty()
+                && !segment.listBlockKeys(newColumns).stream()
+                    .allMatch(segment.getBlocks()::contains));
+    if (isMissing) {
+      loadSegment(segment, newColumns, score);
+    }
+    newColumns.forEach(column -> segment.getPrefetchedFieldIds().add(column.fieldId()));
+    return isMissing;
+  }
+
+  private void loadSegment(Segment segment, List<Column> loadedColumns, float score) {
+    Structure required =
+        Arrays.stream(Structure.values())
+            .filter(blockKey -> !segment.getBlocks().contains(blockKey))
+            .findFirst()
+            .orElse(Structure.RUNS);
+    Futures.await(
+            table
+                .getLoader()
+                .requestLoad(segment, required, loadedColumns, ReadPriority.BACKGROUND, score))
+        .releaseBlocks();
+  }
+
+  /**
+   * Groups loaded sets that are adjacent in time, given newest first, so that sizes are geometric.
+   */
+  private List<List<FileSet>> planMerges(List<FileSet> sets) {
+    List<List<FileSet>> merges = new ArrayList<>();
+    for (boolean isFresh : new boolean[] {true, false}) {
+      List<FileSet> inputs = new ArrayList<>();
+      long inputWeight = 0;
+      for (FileSet set : sets) {
+        if (set.isFresh() != isFresh
+            || set.segments.size() > 1
+            || !set.segments.getFirst().hasStructure()) {
+          continue;
+        }
+        long weight =
+            set.files.stream()
+                .mapToLong(file -> FileSet.estimateWeight(table, file, shard.shard))
+                .sum();
+        if (weight > Math.max(MIN_SEGMENT_ROWS, MERGE_RATIO * inputWeight)
+            || inputWeight + weight > table.getSegmentRows()) {
+          merges.add(inputs);
+          inputs = new ArrayList<>();
+          inputWeight = 0;
+        }
+        inputs.addFirst(set);
+        inputWeight += weight;
+      }
+      merges.add(inputs);
+    }
+    merges.removeIf(inputs -> inputs.size() < 2);
+    return merges;
+  }
+
+  private void mergeSets(List<FileSet> inputs) {
+    FileSet merged = shard.getFileSet(inputs.stream().flatMap(set -> set.files.stream()).toList());
+    Segment segment = merged.segments.getFirst();
+    DictionaryLease dictionaries = table.leaseDictionaries();
+    ReadContext context = new BackgroundReadContext(dictionaries);
+    List<SegmentReader> readers =
+        inputs.stream()
+            .map(set -> new SegmentReader(set.segments.getFirst(), columns, context, _ -> {}))
+            .toList();
+    try (dictionaries) {
+      List<Column> mergedColumns =
+          Stream.concat(table.getSchema().columns().stream(), columns.stream())
+              .distinct()
+              .filter(
+                  column ->
+                      columns.contains(column)
+                          || readers.stream().allMatch(reader -> reader.isCached(column)))
+              .toList();
+      // A loader thread must not wait for another load, so the inputs are acquired first.
+      Column clusterColumn = table.getClusterColumn();
+      readers.forEach(
+          reader ->
+              reader.acquireBlocks(
+                  Stream.concat(mergedColumns.stream(), Stream.ofNullable(clusterColumn))
+                      .toList()));
+      // The wait ignores interrupts, because the build reads the blocks of the readers.
+      table
+          .getLoader()
+          .requestBuild(
+              segment,
+              ReadPriority.BACKGROUND,
+              OWNED_SCORE,
+              builder -> builder.mergeSegments(readers, mergedColumns, clusterColumn))
+          .join()
+          .releaseBlocks();
+      mergedColumns.forEach(column -> segment.getPrefetchedFieldIds().add(column.fieldId()));
+    } finally {
+      readers.forEach(SegmentReader::close);
+    }
+    shard.publishSets(List.of(merged));
+  }
+}

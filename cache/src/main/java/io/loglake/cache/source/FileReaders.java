@@ -1,0 +1,140 @@
+package io.loglake.cache.source;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Policy;
+import io.loglake.cache.SegmentCache;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TimeRange;
+import io.loglake.format.DataFileReader;
+import io.loglake.format.RowRange;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps data files open, so that footers, indexes and dictionaries are read once. Thread-safe. */
+public final class FileReaders {
+  /**
+   * Reads of footers and indexes are small and shared, so a lookup may be waiting for any of them.
+   */
+  public static final ReadPriority INDEX_PRIORITY = ReadPriority.LOOKUP;
+
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+  private final ObjectStore store;
+  private final AsyncCache<String, OpenFile> openFiles;
+
+  /** {@code sliceByColumn} has the reads of {@link #prefetchSlice}. */
+  private record OpenFile(
+      DataFileReader reader, PageCache pages, Map<Column, CompletableFuture<Void>> sliceByColumn) {
+    int getWeight() {
+      return (int) Math.min(Integer.MAX_VALUE, reader.getSizeBytes() + pages.getSizeBytes());
+    }
+  }
+
+  public FileReaders(ObjectStore store, long heapBytes) {
+    this.store = store;
+    openFiles =
+        Caffeine.newBuilder()
+            .maximumWeight(heapBytes)
+            .expireAfterAccess(IDLE_TIMEOUT)
+            .<String, OpenFile>weigher((_, file) -> file.getWeight())
+            .buildAsync();
+  }
+
+  public CompletableFuture<DataFileReader> openReader(DataFile file) {
+    return openFile(file).thenApply(OpenFile::reader);
+  }
+
+  /**
+   * Reads {@code columns} of a level-0 file for the ascending, disjoint {@code slice} into its
+   * {@link PageCache}, once and in one request. Completes normally even if the read fails.
+   */
+  public CompletableFuture<Void> prefetchSlice(
+      DataFile file, List<BucketRange> slice, List<Column> columns, ReadPriority priority) {
+    return openFile(file)
+        .thenCompose(
+            open -> {
+              synchronized (open.sliceByColumn) {
+                List<Column> missing =
+                    columns.stream()
+                        .filter(column -> !open.sliceByColumn.containsKey(column))
+                        .toList();
+                if (!missing.isEmpty()) {
+                  CompletableFuture<Void> read = fetchSlice(open.reader, slice, missing, priority);
+                  missing.forEach(column -> open.sliceByColumn.put(column, read));
+                }
+                return CompletableFuture.allOf(
+                    columns.stream()
+                        .map(open.sliceByColumn::get)
+                        .toArray(CompletableFuture[]::new));
+              }
+            })
+        .exceptionally(_ -> null);
+  }
+
+  /** Weighs the readers again; they grow as they read indexes, dictionaries and pages. */
+  public void updateWeights() {
+    Policy.Eviction<String, OpenFile> eviction =
+        openFiles.synchronous().policy().eviction().orElseThrow();
+    eviction
+        .coldest(Integer.MAX_VALUE)
+        .forEach(
+            (path, file) -> {
+              if (file.getWeight() > 1.25 * eviction.weightOf(path).orElse(Integer.MAX_VALUE)) {
+                openFiles.synchronous().asMap().replace(path, file, file);
+              }
+            });
+  }
+
+  public boolean isLocal(DataFile file) {
+    return store.isLocal(file.path());
+  }
+
+  public long getSizeBytes() {
+    return SegmentCache.getWeight(openFiles.synchronous());
+  }
+
+  public void closeReader(DataFile file) {
+    openFiles.synchronous().invalidate(file.path());
+  }
+
+  private CompletableFuture<OpenFile> openFile(DataFile file) {
+    if (openFiles.synchronous().getIfPresent(file.path()) instanceof OpenFile open
+        && open.reader.hasReadCorruptBytes()) {
+      closeReader(file);
+    }
+    return openFiles.get(
+        file.path(),
+        (_, _) -> {
+          PageCache pages = new PageCache(store);
+          return DataFileReader.open(file.level() == 0 ? pages : store, file, INDEX_PRIORITY)
+              .thenApply(reader -> new OpenFile(reader, pages, new HashMap<>()));
+        });
+  }
+
+  private static CompletableFuture<Void> fetchSlice(
+      DataFileReader reader, List<BucketRange> slice, List<Column> columns, ReadPriority priority) {
+    DataFile file = reader.getFile();
+    return SourceRows.uniteRows(
+            slice.stream()
+                .map(buckets -> reader.findRows(buckets, TimeRange.ALL, INDEX_PRIORITY))
+                .toList())
+        .thenCompose(
+            rows ->
+                reader.fetchRows(
+                    columns,
+                    RowRange.countRows(rows) * (file.sizeBytes() / Math.max(1, file.rowCount()))
+                            > PageCache.MAX_BYTES
+                        ? List.of()
+                        : rows,
+                    priority))
+        .thenAccept(_ -> {});
+  }
+}

@@ -1,0 +1,125 @@
+package io.loglake.cache.source;
+
+import io.loglake.cache.segment.Segment;
+import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.core.Futures;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.format.FetchedRows;
+import io.loglake.format.RowRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Finds the rows of a segment in its files, and reads them from there. */
+public final class SourceRows {
+  private SourceRows() {}
+
+  /**
+   * Returns the rows that are in any of the results of {@code requests}, as ascending, disjoint
+   * ranges.
+   */
+  public static CompletableFuture<List<RowRange>> uniteRows(
+      List<CompletableFuture<List<RowRange>>> requests) {
+    return CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new))
+        .thenApply(
+            _ -> {
+              List<RowRange> union = new ArrayList<>();
+              for (RowRange range :
+                  requests.stream()
+                      .flatMap(request -> request.join().stream())
+                      .sorted(Comparator.comparingInt(RowRange::start))
+                      .toList()) {
+                if (!union.isEmpty() && range.start() <= union.getLast().end()) {
+                  RowRange last = union.removeLast();
+                  union.add(new RowRange(last.start(), Math.max(last.end(), range.end())));
+                } else {
+                  union.add(range);
+                }
+              }
+              return union;
+            });
+  }
+
+  /** Returns the file rows of the ascending {@code sourceRows}, which index {@code fileRows}. */
+  public static List<List<RowRange>> selectFileRows(
+      List<List<RowRange>> fileRows, int[] sourceRows) {
+    List<List<RowRange>> result = new ArrayList<>();
+    int next = 0;
+    int firstSourceRow = 0;
+    for (List<RowRange> ranges : fileRows) {
+      List<RowRange> selected = new ArrayList<>();
+      for (RowRange range : ranges) {
+        int endSourceRow = firstSourceRow + range.getRowCount();
+        while (next < sourceRows.length && sourceRows[next] < endSourceRow) {
+          int start = next++;
+          while (next < sourceRows.length
+              && sourceRows[next] < endSourceRow
+              && sourceRows[next] == sourceRows[next - 1] + 1) {
+            next++;
+          }
+          int fileRow = range.start() + sourceRows[start] - firstSourceRow;
+          selected.add(new RowRange(fileRow, fileRow + next - start));
+        }
+        firstSourceRow = endSourceRow;
+      }
+      result.add(selected);
+    }
+    return result;
+  }
+
+  /** Fetches {@code fileRows} from the files of {@code segment}. Files without rows are omitted. */
+  public static CompletableFuture<List<FetchedRows>> fetchRows(
+      Segment segment, List<Column> columns, List<List<RowRange>> fileRows, ReadPriority priority) {
+    ReadPriority matchPriority = SegmentLoader.isLookup(segment) ? ReadPriority.LOOKUP : priority;
+    List<CompletableFuture<FetchedRows>> requests =
+        IntStream.range(0, fileRows.size())
+            .filter(index -> !fileRows.get(index).isEmpty())
+            .mapToObj(
+                index ->
+                    !segment.getMatchedRows().isEmpty()
+                        ? segment
+                            .getMatchedRows()
+                            .get(index)
+                            .fetchRows(columns, fileRows.get(index), matchPriority)
+                        : segment
+                            .getTable()
+                            .getReaders()
+                            .openReader(segment.getFiles().get(index))
+                            .thenCompose(
+                                reader -> reader.fetchRows(columns, fileRows.get(index), priority)))
+            .toList();
+    return Futures.collectResults(requests);
+  }
+
+  /** Returns the rows of the buckets of {@code segment} in each page of {@code file}. */
+  public static CompletableFuture<List<RowRange>> findPages(Segment segment, DataFile file) {
+    return segment
+        .getTable()
+        .getReaders()
+        .openReader(file)
+        .thenCompose(
+            reader -> reader.findPages(segment.getShard().buckets(), FileReaders.INDEX_PRIORITY));
+  }
+
+  /** Returns how many rows of {@code ranges} each page has. Both lists ascend and are disjoint. */
+  public static int[] countRowsByPage(List<RowRange> ranges, List<RowRange> pages) {
+    int[] rowCounts = new int[pages.size()];
+    for (int rangeIndex = 0, pageIndex = 0;
+        rangeIndex < ranges.size() && pageIndex < pages.size(); ) {
+      RowRange range = ranges.get(rangeIndex);
+      RowRange page = pages.get(pageIndex);
+      rowCounts[pageIndex] +=
+          Math.max(0, Math.min(range.end(), page.end()) - Math.max(range.start(), page.start()));
+      if (range.end() < page.end()) {
+        rangeIndex++;
+      } else {
+        pageIndex++;
+      }
+    }
+    return rowCounts;
+  }
+}

@@ -1,0 +1,267 @@
+package io.loglake.cache.source;
+
+import io.loglake.cache.ReadContext;
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.column.CachedColumn;
+import io.loglake.cache.column.RowExtents;
+import io.loglake.cache.column.RowRanges;
+import io.loglake.cache.segment.Segment;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.Column;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.VectorBuilder;
+import io.loglake.format.DataFileWriter;
+import io.loglake.format.FetchedRows;
+import io.loglake.format.RowRange;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.ToIntBiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a column of a segment from the files' pages, without entering the cache. Segments and files
+ * are both in key order, so ascending reads advance through each range of file rows, and fetch and
+ * decode each page about once. Not thread-safe.
+ */
+public final class StreamedColumn implements CachedColumn {
+  /**
+   * A window grows by this factor while reads go on near its end, and otherwise has the least size.
+   */
+  private static final int WINDOW_GROWTH = 8;
+
+  private static final int MIN_WINDOW_ROWS = 128;
+  private static final int MAX_SKIPPED_ROWS = 2 * DataFileWriter.COMPACTED_PAGE_ROWS;
+
+  /** The largest decoded size of the pages that one request fetches. */
+  private static final int WINDOW_BYTES = 4 << 20;
+
+  /**
+   * The sessions of a hot key overlap, so that reads in the segment's order decode a page many
+   * times.
+   */
+  private static final int MAX_DECODINGS_PER_PAGE = 3;
+
+  private final Segment segment;
+  private final SegmentReader reader;
+  private final ReadContext context;
+  private final PageDecoder decoder;
+  private final Column column;
+  private final int windowRowCount;
+  private final Supplier<CachedColumn> loader;
+  private final int sourceRowCount;
+  private final VectorBuilder sortedValues;
+
+  /** The rows that may still be decoded before {@link #loader} is tried. */
+  private long rowBudget;
+
+  private @Nullable CachedColumn loadedColumn;
+  private final List<Cursor> cursors = new ArrayList<>();
+
+  /** {@code loader} loads the whole column, for reads that would cost more than that. */
+  public StreamedColumn(
+      Segment segment,
+      SegmentReader reader,
+      ReadContext context,
+      PageDecoder decoder,
+      Column column,
+      Supplier<CachedColumn> loader) {
+    this.loader = loader;
+    sortedValues = new VectorBuilder(column.type());
+    this.segment = segment;
+    this.reader = reader;
+    this.context = context;
+    this.decoder = decoder;
+    this.column = column;
+    windowRowCount = Math.max(1, WINDOW_BYTES / Math.max(Long.SIZE, reader.getWidestColumnBytes()));
+    List<List<RowRange>> fileRows = reader.getOrigin().fileRows();
+    for (int file = 0, sourceRow = 0; file < fileRows.size(); file++) {
+      for (RowRange range : fileRows.get(file)) {
+        sourceRow += range.getRowCount();
+        cursors.add(new Cursor(file, range.end() - sourceRow, sourceRow));
+      }
+    }
+    sourceRowCount = cursors.isEmpty() ? 0 : cursors.getLast().endRow;
+    rowBudget = (long) MAX_DECODINGS_PER_PAGE * sourceRowCount;
+  }
+
+  /**
+   * Clears the bits of the {@code rows} whose values {@code predicate} does not select. It reads in
+   * the files' order, so it decodes each page once and copies no value of a page whose rows are all
+   * candidates.
+   *
+   * @param predicate writes the selected positions of a vector to an array, and returns their count
+   */
+  public void restrictRows(long[] rows, ToIntBiFunction<ColumnVector, int[]> predicate) {
+    long[] candidates = new long[sourceRowCount / Long.SIZE + 2];
+    RowExtents extents = reader.getSourceRows();
+    extents.scatterBits(rows, reader.getRuns().getRowCount(), candidates);
+    BitSet sourceRows = BitSet.valueOf(candidates);
+    int row = sourceRows.nextSetBit(0);
+    for (Cursor cursor : cursors) {
+      while (row >= 0 && row < cursor.endRow) {
+        row = sourceRows.nextSetBit(cursor.restrictPage(row, sourceRows, predicate));
+      }
+      cursor.releasePages();
+    }
+    extents.gatherBits(
+        Arrays.copyOf(sourceRows.toLongArray(), candidates.length),
+        reader.getRuns().getRowCount(),
+        rows);
+  }
+
+  @Override
+  public ColumnVector readValues(RowRanges ranges) {
+    if (rowBudget < 0) {
+      tryLoadColumn();
+    }
+    if (loadedColumn != null) {
+      return loadedColumn.readValues(ranges);
+    }
+    int[] positions = reader.readSourceRows(ranges);
+    // Each has a source row in its high half and its position in the result in its low half.
+    long[] requests = new long[positions.length];
+    Arrays.setAll(requests, position -> (long) positions[position] << Integer.SIZE | position);
+    Arrays.sort(requests);
+    int[] firstRequests = new int[cursors.size() + 1];
+    for (int cursor = 0; cursor < cursors.size(); cursor++) {
+      int end = Arrays.binarySearch(requests, (long) cursors.get(cursor).endRow << Integer.SIZE);
+      firstRequests[cursor + 1] = end < 0 ? ~end : end;
+      if (firstRequests[cursor] < firstRequests[cursor + 1]) {
+        cursors.get(cursor).requestWindow((int) (requests[firstRequests[cursor]] >>> Integer.SIZE));
+      }
+    }
+    sortedValues.clear();
+    for (int cursor = 0; cursor < cursors.size(); cursor++) {
+      for (int request = firstRequests[cursor]; request < firstRequests[cursor + 1]; request++) {
+        cursors.get(cursor).appendValue((int) (requests[request] >>> Integer.SIZE), sortedValues);
+        positions[(int) requests[request]] = request;
+      }
+    }
+    return sortedValues.build().gather(positions, positions.length);
+  }
+
+  private void tryLoadColumn() {
+    rowBudget = Long.MAX_VALUE;
+    try {
+      loadedColumn = loader.get();
+    } catch (LogLakeException failure) {
+      if (failure.getErrorCode() != ErrorCode.OUT_OF_MEMORY
+          && failure.getErrorCode() != ErrorCode.OVERLOADED) {
+        throw failure;
+      }
+    }
+  }
+
+  /**
+   * A window of compressed pages and one decoded page, in one range of a file. Rows are source
+   * rows.
+   */
+  private final class Cursor {
+    private final int file;
+    private final int fileRowOffset;
+    private final int endRow;
+    private @Nullable CompletableFuture<List<FetchedRows>> pendingWindow;
+    private final TreeMap<Integer, FetchedRows> pagesByFirstRow = new TreeMap<>();
+    private int windowStart;
+    private int windowEnd;
+    private @Nullable ColumnVector page;
+    private int pageStart;
+    private final Map<Column, ColumnVector> unusedVectors = new HashMap<>();
+    private int[] pagePositions = new int[0];
+    private int[] selectedPositions = new int[0];
+
+    Cursor(int file, int fileRowOffset, int endRow) {
+      this.file = file;
+      this.fileRowOffset = fileRowOffset;
+      this.endRow = endRow;
+    }
+
+    /** Starts to fetch the pages from {@code row} on, unless the window has that row. */
+    void requestWindow(int row) {
+      if (row < windowStart || row >= windowEnd) {
+        int rowCount =
+            row - windowEnd > MAX_SKIPPED_ROWS ? 0 : WINDOW_GROWTH * (windowEnd - windowStart);
+        windowStart = row;
+        windowEnd =
+            Math.min(endRow, row + Math.min(windowRowCount, Math.max(MIN_WINDOW_ROWS, rowCount)));
+        List<List<RowRange>> fileRows = new ArrayList<>(Collections.nCopies(file, List.of()));
+        fileRows.add(List.of(new RowRange(windowStart + fileRowOffset, windowEnd + fileRowOffset)));
+        pendingWindow =
+            SourceRows.fetchRows(
+                segment, decoder.getStoredColumns(), fileRows, context.getPriority());
+      }
+    }
+
+    void appendValue(int row, VectorBuilder values) {
+      if (page == null || row < pageStart || row >= pageStart + page.size()) {
+        page = decodePage(row);
+      }
+      values.appendFrom(page, row - pageStart);
+    }
+
+    /**
+     * Applies {@code predicate} to the {@code sourceRows} in the page of {@code row}, and returns
+     * that page's end.
+     */
+    int restrictPage(int row, BitSet sourceRows, ToIntBiFunction<ColumnVector, int[]> predicate) {
+      ColumnVector values = page = decodePage(row);
+      int pageEnd = pageStart + values.size();
+      pagePositions = IntArrays.grow(pagePositions, values.size(), 0);
+      selectedPositions = IntArrays.grow(selectedPositions, values.size(), 0);
+      int count = 0;
+      long[] words = sourceRows.get(pageStart, pageEnd).toLongArray();
+      for (int word = 0; word < words.length; word++) {
+        for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+          pagePositions[count++] = Long.SIZE * word + Long.numberOfTrailingZeros(bits);
+        }
+      }
+      int matchCount =
+          predicate.applyAsInt(
+              count == values.size() ? values : values.gather(pagePositions, count),
+              selectedPositions);
+      sourceRows.clear(pageStart, pageEnd);
+      for (int index = 0; index < matchCount; index++) {
+        sourceRows.set(pageStart + pagePositions[selectedPositions[index]]);
+      }
+      return pageEnd;
+    }
+
+    void releasePages() {
+      page = null;
+      windowEnd = windowStart;
+      pagesByFirstRow.clear();
+      unusedVectors.clear();
+    }
+
+    private ColumnVector decodePage(int row) {
+      requestWindow(row);
+      if (pendingWindow != null) {
+        FetchedRows window = context.await(pendingWindow).getFirst();
+        pendingWindow = null;
+        context.recordMiss(window.getFetchedBytes());
+        pagesByFirstRow.clear();
+        int firstRow = windowStart;
+        for (FetchedRows part :
+            window.getFetchedBytes() == 0 ? List.of(window) : window.splitByPage()) {
+          pagesByFirstRow.put(firstRow, part);
+          firstRow += part.getRowCount();
+        }
+      }
+      Map.Entry<Integer, FetchedRows> entry = pagesByFirstRow.floorEntry(row);
+      pageStart = entry.getKey();
+      rowBudget -= entry.getValue().getRowCount();
+      segment.getStreamedRowCount(column).addAndGet(entry.getValue().getRowCount());
+      return decoder.decodePage(entry.getValue(), column, unusedVectors);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.loglake.format;
+
+import io.loglake.core.vector.BytesVector;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.DoubleVector;
+import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.MapVector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of some rows of a column without their NULLs, as a Parquet page stores them.
+ *
+ * @param values has the bits of doubles as a {@link LongVector}. Only a map may be NULL here.
+ * @param presence a bit for each row that has a value; null if all do
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record DensePage(ColumnVector values, long @Nullable [] presence, int rowCount) {
+  public static DensePage of(ColumnVector vector) {
+    int size = vector.size();
+    ColumnVector values =
+        switch (vector) {
+          case DoubleVector _, LongVector _ ->
+              new LongVector(VectorSlice.getBits(vector), null, size);
+          case BytesVector text -> new BytesVector(text.bytes(), text.offsets(), null, size);
+          default -> vector;
+        };
+    int[] codes = vector instanceof DictionaryVector encoded ? encoded.codes() : null;
+    boolean[] nulls =
+        codes != null || vector instanceof MapVector ? null : VectorSlice.getNulls(vector);
+    if (codes == null && nulls == null) {
+      return new DensePage(values, null, size);
+    }
+    int[] rows = new int[size];
+    int count = 0;
+    for (int row = 0; codes != null && row < size; row++) {
+      rows[count] = row;
+      count += ~codes[row] >>> 31;
+    }
+    for (int row = 0; nulls != null && row < size; row++) {
+      rows[count] = row;
+      count += nulls[row] ? 0 : 1;
+    }
+    if (count == size) {
+      return new DensePage(values, null, size);
+    }
+    long[] presence = new long[Math.ceilDiv(size, Long.SIZE)];
+    for (int index = 0; index < count; index++) {
+      presence[rows[index] >>> 6] |= 1L << rows[index];
+    }
+    return new DensePage(values.gather(rows, count), presence, size);
+  }
+
+  /** Returns a value or NULL for each row. */
+  public ColumnVector toVector() {
+    return presence == null ? values : values.gather(listValueIndexes(), rowCount);
+  }
+
+  /** Returns the index of each row in {@code values}, or -1 for NULL. */
+  public int[] listValueIndexes() {
+    int[] indexes = new int[rowCount];
+    for (int row = 0, index = 0; row < rowCount; row++) {
+      int isPresent = presence == null ? 1 : (int) (presence[row >>> 6] >>> row) & 1;
+      indexes[row] = index | (isPresent - 1);
+      index += isPresent;
+    }
+    return indexes;
+  }
+}

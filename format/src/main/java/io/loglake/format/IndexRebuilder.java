@@ -1,0 +1,125 @@
+package io.loglake.format;
+
+import io.loglake.core.Futures;
+import io.loglake.core.storage.MemoryObjectStore;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.type.TypeKind;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies a data file to another level without encoding its pages again. The copy has that level's
+ * {@link SecondaryIndexes} after its index segments, and keeps the bytes of the old ones unused.
+ */
+public final class IndexRebuilder {
+  private static final ReadPriority PRIORITY = ReadPriority.BACKGROUND;
+
+  private final DataFile file;
+  private final byte[] content;
+  private final DataFileReader reader;
+  private final List<RowRange> pages;
+
+  public IndexRebuilder(EncodedFile source) {
+    file = source.file();
+    content = source.content();
+    ObjectStore store = new MemoryObjectStore();
+    Futures.await(store.writeObject(file.path(), content));
+    reader = Futures.await(DataFileReader.open(store, file, PRIORITY));
+    pages = Futures.await(reader.findPages(BucketRange.ALL, PRIORITY));
+  }
+
+  /** Returns null if the file's columns differ from those of {@code schema}. */
+  public @Nullable EncodedFile tryCopyFile(
+      TableSchema schema, int level, Supplier<String> pathAllocator) {
+    FileMetaData metadata = PageCodec.decode(file.path(), _ -> readFooter());
+    if (!metadata.getSchema().equals(ParquetSchema.createElements(schema.columns()))) {
+      return null;
+    }
+    pages.forEach(page -> fetchPage(schema.columns(), page).verifyPages());
+    RowGroup rowGroup = metadata.getRow_groups().getFirst();
+    int tailOffset = content.length - file.footerBytes();
+    ByteSink trailer = new ByteSink();
+    SecondaryIndexes indexes =
+        SecondaryIndexes.buildIndexes(
+            describeColumns(schema, rowGroup),
+            level,
+            trailer,
+            tailOffset,
+            rowGroup.getFile_offset() + rowGroup.getTotal_compressed_size());
+    int directoryStart = trailer.size();
+    try (PageCodec codec = PageCodec.acquire()) {
+      new FileDirectory(reader.getDirectory().chunks(), reader.getDirectory().segments(), indexes)
+          .write(trailer, codec);
+      DataFileWriter.writeFooter(metadata, (long) tailOffset + directoryStart, trailer);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    byte[] copy = Arrays.copyOf(content, Math.addExact(tailOffset, trailer.size()));
+    System.arraycopy(trailer.getArray(), 0, copy, tailOffset, trailer.size());
+    return new EncodedFile(
+        new DataFile(
+            pathAllocator.get(),
+            level,
+            file.rowCount(),
+            copy.length,
+            trailer.size() - directoryStart,
+            file.buckets(),
+            file.times(),
+            file.rowChecksum(),
+            file.hotBucketRowCounts(),
+            file.widestColumnBytes()),
+        copy);
+  }
+
+  private FileMetaData readFooter() {
+    // The footer is followed by its length and the magic number.
+    int end = content.length - 2 * Integer.BYTES;
+    int length = (int) ByteSink.INTS.get(content, end);
+    try {
+      return Util.readFileMetaData(new ByteArrayInputStream(content, end - length, length));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private WrittenColumns describeColumns(TableSchema schema, RowGroup rowGroup) {
+    Iterator<ColumnChunk> chunks = rowGroup.getColumnsIterator();
+    List<WrittenColumns.Chunks> columnChunks = new ArrayList<>();
+    for (Column column : schema.columns()) {
+      List<ColumnMetaData> leaves =
+          ParquetSchema.getLeaves(column).stream().map(_ -> chunks.next().getMeta_data()).toList();
+      IntFunction<FetchedRows> pageReader = page -> fetchPage(List.of(column), pages.get(page));
+      // The file records only the size of its widest column, which bounds that of any other text.
+      boolean isText = !column.type().isLongBacked() && column.type().kind() != TypeKind.DOUBLE;
+      columnChunks.add(
+          new WrittenColumns.Chunks(
+              leaves.stream().mapToLong(ColumnMetaData::getTotal_compressed_size).sum(),
+              isText ? file.widestColumnBytes() * file.rowCount() : 0,
+              leaves.getFirst()::getStatistics,
+              pageReader));
+    }
+    return new WrittenColumns(schema, columnChunks, pages);
+  }
+
+  private FetchedRows fetchPage(List<Column> columns, RowRange page) {
+    return Futures.await(reader.fetchRows(columns, List.of(page), PRIORITY));
+  }
+}
