@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 /**
  * Numbers the bucket keys of one shard densely, so that kernels index arrays by key across
  * segments. The keys that a segment adds get ascending ordinals in the order of its runs. The NULL
- * key is 0. Thread-safe.
+ * key is 0. A kernel that needs a new key beyond the {@link KeyOrdinalBudget} gets {@code OUT_OF_MEMORY} and leaves the work to the engine. Thread-safe.
  */
 public final class KeyOrdinals {
   public static final int NULL_ORDINAL = 0;
@@ -45,8 +45,11 @@ public final class KeyOrdinals {
    */
   private final Map<BlockGroup, long[]> sampleBySegment = new MapMaker().weakKeys().makeMap();
 
-  KeyOrdinals(DataType type, LongConsumer sizeListener) {
-    table = ValueTable.create(type, sizeListener);
+  private final KeyOrdinalBudget budget;
+
+  KeyOrdinals(DataType type, KeyOrdinalBudget budget) {
+    this.budget = budget;
+    table = ValueTable.create(type, budget::addBytes);
   }
 
   /** Returns the address of an int array with the ordinal of each run of {@code reader}. */
@@ -76,10 +79,10 @@ public final class KeyOrdinals {
   }
 
   private int[] insertKeys(ColumnVector keys) {
-    int[] ordinals = table.insertValues(keys, ValueTable.MAX_SIZE);
+    int[] ordinals = table.insertValues(keys, budget.isExhausted() ? 0 : ValueTable.MAX_SIZE);
     if (ordinals == null) {
       throw new LogLakeException(
-          ErrorCode.OUT_OF_MEMORY, "A shard has too many keys: keyCount=" + table.getSize());
+          ErrorCode.OUT_OF_MEMORY, "No memory is left to number bucket keys: keyCount=" + table.getSize());
     }
     limit.accumulateAndGet(table.getSize() + 1, Math::max);
     return ordinals;

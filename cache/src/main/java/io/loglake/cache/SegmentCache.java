@@ -85,6 +85,7 @@ public final class SegmentCache implements AutoCloseable {
   final Clock clock;
   final int segmentRows;
   final Cache<ShardCache, KeyOrdinals> keyOrdinals;
+  final KeyOrdinalBudget keyOrdinalBudget;
   private final Map<Long, TableCache> tables = new ConcurrentHashMap<>();
   private final ScheduledExecutorService scheduler;
   private final ExecutorService maintenanceThreads;
@@ -113,9 +114,10 @@ public final class SegmentCache implements AutoCloseable {
     lastErasureMillis =
         clock.millis() - ThreadLocalRandom.current().nextLong(erasureIntervalMillis + 1);
     checkpointer = new CacheCheckpointer(node.dataDirectory().resolve("blocks.manifest"), clock);
+    BlockCache.Limits limits = computeLimits(node);
     blocks =
         new BlockCache(
-            computeLimits(node),
+            limits,
             node.dataDirectory().resolve("blocks"),
             checkpointer.getRestorableFileNames(),
             diskWriter,
@@ -127,7 +129,7 @@ public final class SegmentCache implements AutoCloseable {
             * ROUNDS_PER_HOUSEKEEPING
             * MAINTENANCE_INTERVAL.toSeconds();
     node.meterRegistry().gauge("loglake.cache.warm", this, cache -> cache.isWarm() ? 1 : 0);
-    segmentRows = Math.max(1, settings.get(CacheSettings.SEGMENT_ROWS));
+    segmentRows = settings.get(CacheSettings.SEGMENT_ROWS);
     readers = new FileReaders(store, node.heapBytes() / 10);
     long dictionaryBytes = BlockCache.UNCHARGED_BYTES + blocks.getMemoryCapacityBytes() / 4;
     dictionaryBudget =
@@ -138,9 +140,11 @@ public final class SegmentCache implements AutoCloseable {
     keySegments = new KeySegments(blocks);
     valueSegments = new ValueSegments(blocks);
     loader = new SegmentLoader(node);
+    // Eviction follows the weights only every few seconds, so growth has a limit of its own.
+    keyOrdinalBudget = new KeyOrdinalBudget(limits.nativeBytes() / 2, blocks::addUnevictableBytes);
     keyOrdinals =
         Caffeine.newBuilder()
-            .maximumWeight(dictionaryBytes)
+            .maximumWeight(Math.min(dictionaryBytes, limits.nativeBytes() / 3))
             .<ShardCache, KeyOrdinals>weigher(
                 (_, ordinals) -> Ints.saturatedCast(ordinals.getSizeBytes()))
             .evictionListener((_, ordinals, _) -> Objects.requireNonNull(ordinals).release())
@@ -148,8 +152,7 @@ public final class SegmentCache implements AutoCloseable {
     node.meterRegistry()
         .gauge(
             "loglake.cache.key.ordinals.bytes",
-            keyOrdinals.asMap().values(),
-            all -> all.stream().mapToLong(KeyOrdinals::getSizeBytes).sum());
+            keyOrdinalBudget, KeyOrdinalBudget::getUsedBytes);
     node.meterRegistry().gauge("loglake.cache.heap.bytes", this, SegmentCache::getHeapBytes);
     // A shard has one round at a time, which mostly waits for the loader.
     maintenanceThreads =

@@ -44,6 +44,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import io.loglake.cache.shard.FileSet;
 import org.jspecify.annotations.Nullable;
 
 /**

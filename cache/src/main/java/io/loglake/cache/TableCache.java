@@ -61,6 +61,7 @@ public final class TableCache {
   volatile Set<Shard> ownedShards = Set.of();
   volatile Set<Shard> standbyShards = Set.of();
   private final Cache<ShardCache, KeyOrdinals> keyOrdinals;
+  private final KeyOrdinalBudget keyOrdinalBudget;
   final TableCodecs codecs;
   volatile long lastLeaseMillis;
 
@@ -89,6 +90,7 @@ public final class TableCache {
     lastLeaseMillis = clock.millis();
     lastStalenessCheckMillis = new AtomicLong(clock.millis());
     keyOrdinals = cache.keyOrdinals;
+    keyOrdinalBudget = cache.keyOrdinalBudget;
     clusterColumns = new ClusterColumns(readers, clock);
     derivedColumns = new DerivedColumns(codecs::removeColumn);
     columnUsage = new ColumnUsage(column -> derivedColumns.hasFailed(column) || isWide(column));
@@ -261,7 +263,7 @@ public final class TableCache {
     while (true) {
       KeyOrdinals ordinals =
           keyOrdinals.get(
-              getShard(shard), _ -> new KeyOrdinals(keyType, blocks::addUnevictableBytes));
+              getShard(shard), _ -> new KeyOrdinals(keyType, keyOrdinalBudget));
       if (ordinals.tryRetain()) {
         return ordinals;
       }

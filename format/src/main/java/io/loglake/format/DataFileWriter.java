@@ -315,7 +315,7 @@ public final class DataFileWriter {
         page -> {
           int pageRowCount = index.getPages().get(page).rows().getRowCount();
           return new FetchedRows(
-new FileDecoder(column.name()),
+              new FileDecoder(column.name()),
               List.of(column),
               pageRowCount,
               leaves.stream()

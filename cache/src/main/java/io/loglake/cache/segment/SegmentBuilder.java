@@ -47,6 +47,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import io.loglake.cache.shard.FileSet;
 import org.jspecify.annotations.Nullable;
 
 /** Builds blocks of one segment on the calling thread, from its files or from smaller segments. */

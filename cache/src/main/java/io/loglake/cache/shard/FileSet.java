@@ -5,7 +5,6 @@ import io.loglake.cache.segment.Segment;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
-import io.loglake.core.table.TableSchema;
 import io.loglake.format.SecondaryIndexes;
 import io.loglake.format.ValueSearch;
 import java.util.List;

@@ -150,6 +150,16 @@ public final class StreamedColumn implements CachedColumn {
     return sortedValues.build().gather(positions, positions.length);
   }
 
+  /** Estimates from the files' metadata, unless the column is loaded. */
+  @Override
+  public long measureTextBytes(RowRanges ranges) {
+    return loadedColumn != null
+        ? loadedColumn.measureTextBytes(ranges)
+        : Math.max(
+            (long) ranges.getRowCount() * reader.getWidestColumnBytes(),
+            reader.estimateWideTextBytes(ranges));
+  }
+
   private void tryLoadColumn() {
     rowBudget = Long.MAX_VALUE;
     try {
