@@ -18,13 +18,13 @@ import io.loglake.core.vector.LongVector;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
  * Numbers the bucket keys of one shard densely, so that kernels index arrays by key across
  * segments. The keys that a segment adds get ascending ordinals in the order of its runs. The NULL
- * key is 0. A kernel that needs a new key beyond the {@link KeyOrdinalBudget} gets {@code OUT_OF_MEMORY} and leaves the work to the engine. Thread-safe.
+ * key is 0. A kernel that needs a new key beyond the {@link KeyOrdinalBudget} gets {@code
+ * OUT_OF_MEMORY} and leaves the work to the engine. Thread-safe.
  */
 public final class KeyOrdinals {
   public static final int NULL_ORDINAL = 0;
@@ -82,7 +82,8 @@ public final class KeyOrdinals {
     int[] ordinals = table.insertValues(keys, budget.isExhausted() ? 0 : ValueTable.MAX_SIZE);
     if (ordinals == null) {
       throw new LogLakeException(
-          ErrorCode.OUT_OF_MEMORY, "No memory is left to number bucket keys: keyCount=" + table.getSize());
+          ErrorCode.OUT_OF_MEMORY,
+          "No memory is left to number bucket keys: keyCount=" + table.getSize());
     }
     limit.accumulateAndGet(table.getSize() + 1, Math::max);
     return ordinals;

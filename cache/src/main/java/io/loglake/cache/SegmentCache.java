@@ -151,8 +151,7 @@ public final class SegmentCache implements AutoCloseable {
             .build();
     node.meterRegistry()
         .gauge(
-            "loglake.cache.key.ordinals.bytes",
-            keyOrdinalBudget, KeyOrdinalBudget::getUsedBytes);
+            "loglake.cache.key.ordinals.bytes", keyOrdinalBudget, KeyOrdinalBudget::getUsedBytes);
     node.meterRegistry().gauge("loglake.cache.heap.bytes", this, SegmentCache::getHeapBytes);
     // A shard has one round at a time, which mostly waits for the loader.
     maintenanceThreads =

@@ -19,6 +19,7 @@ import io.loglake.cache.derived.DerivedColumns;
 import io.loglake.cache.segment.IndexCosts;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.cache.shard.FileSet;
 import io.loglake.cache.shard.ShardMaintenance;
 import io.loglake.cache.source.PageDecoder;
 import io.loglake.cache.source.SourceRows;
@@ -43,9 +44,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import java.util.stream.IntStream;
-import io.loglake.cache.shard.FileSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

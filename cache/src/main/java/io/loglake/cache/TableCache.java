@@ -262,8 +262,7 @@ public final class TableCache {
     DataType keyType = getSchema().getColumn(getSchema().bucketFieldId()).type();
     while (true) {
       KeyOrdinals ordinals =
-          keyOrdinals.get(
-              getShard(shard), _ -> new KeyOrdinals(keyType, keyOrdinalBudget));
+          keyOrdinals.get(getShard(shard), _ -> new KeyOrdinals(keyType, keyOrdinalBudget));
       if (ordinals.tryRetain()) {
         return ordinals;
       }

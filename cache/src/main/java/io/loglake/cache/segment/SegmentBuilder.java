@@ -18,6 +18,7 @@ import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.derived.DerivationFailedException;
 import io.loglake.cache.order.RowOrder;
+import io.loglake.cache.shard.FileSet;
 import io.loglake.cache.source.FileReaders;
 import io.loglake.cache.source.PageDecoder;
 import io.loglake.cache.source.SourceRows;
@@ -47,7 +48,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.loglake.cache.shard.FileSet;
 import org.jspecify.annotations.Nullable;
 
 /** Builds blocks of one segment on the calling thread, from its files or from smaller segments. */

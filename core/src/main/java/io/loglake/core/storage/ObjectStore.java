@@ -32,6 +32,11 @@ public interface ObjectStore {
 
   CompletableFuture<byte[]> readObject(String path);
 
+  /** Returns whether reads of {@code path} are expected not to cross the network. Does no I/O. */
+  default boolean isLocal(String path) {
+    return false;
+  }
+
   /** Deletes an object. Deleting a missing object succeeds. */
   CompletableFuture<Void> deleteObject(String path);
 
