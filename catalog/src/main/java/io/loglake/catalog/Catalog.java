@@ -200,6 +200,11 @@ public interface Catalog extends Membership {
    */
   boolean compareAndSetProperty(String key, long expectedVersion, @Nullable String value);
 
+  @Override
+  default Optional<String> findPropertyValue(String key) {
+    return Optional.ofNullable(getProperties(key).get(key)).map(Property::value);
+  }
+
   /** A column of a DDL statement. {@code isSmallint} marks an INTEGER that was declared so. */
   record ColumnDefinition(
       String name,

@@ -4,6 +4,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import java.net.ConnectException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,8 @@ final class ClientConnection extends Connection {
 
   @Override
   void handleMessage(Message message) {
+    // Deferred requests replace the packet that would only acknowledge this message.
+    coalescer.runActions();
     CompletableFuture<byte[]> result = pendingCalls.remove(message.callId());
     if (result == null) {
       return;
@@ -94,7 +97,10 @@ final class ClientConnection extends Connection {
     }
   }
 
-  /** Closes the channel and fails the pending calls with {@code reason}. */
+  /**
+   * Closes the channel and fails the pending calls with {@code reason}. Their cause is a {@link
+   * ConnectException} if the server cannot have received them.
+   */
   void close(String reason) {
     if (closeReason != null) {
       return;
@@ -106,7 +112,9 @@ final class ClientConnection extends Connection {
     for (CompletableFuture<byte[]> result : results) {
       result.completeExceptionally(
           new LogLakeException(
-              ErrorCode.UNAVAILABLE, "Node at %s is unreachable: %s".formatted(address, reason)));
+              ErrorCode.UNAVAILABLE,
+              "Node at %s is unreachable: %s".formatted(address, reason),
+              isAuthenticated() ? null : new ConnectException(reason)));
     }
   }
 

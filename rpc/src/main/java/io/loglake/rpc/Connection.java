@@ -36,6 +36,7 @@ abstract class Connection extends ByteToMessageDecoder {
   private static final Message.Type[] TYPES = Message.Type.values();
 
   final Channel channel;
+  final ConnectionCoalescer coalescer;
   private final RpcOptions options;
   private final Counter sentBytes;
   private final Deque<Message> smallMessages = new ArrayDeque<>();
@@ -57,6 +58,7 @@ abstract class Connection extends ByteToMessageDecoder {
   Connection(Channel channel, RpcOptions options) {
     this.channel = channel;
     this.options = options;
+    coalescer = new ConnectionCoalescer(channel);
     sentBytes = options.meterRegistry().counter("loglake.rpc.sent.bytes");
   }
 
@@ -88,7 +90,13 @@ abstract class Connection extends ByteToMessageDecoder {
                 tickMillis,
                 tickMillis,
                 TimeUnit.MILLISECONDS);
-    channel.closeFuture().addListener(_ -> timer.cancel(false));
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              timer.cancel(false);
+              coalescer.runActions();
+            });
   }
 
   final boolean isAuthenticated() {
@@ -127,6 +135,8 @@ abstract class Connection extends ByteToMessageDecoder {
     (message.body().length > CHUNK_BYTES || followsLargeMessage ? largeMessages : smallMessages)
         .add(message);
     queuedBytes += HEADER_BYTES + message.body().length;
+    // The actions queue their messages on the event loop, ahead of the write.
+    coalescer.runActions();
     scheduleWrite();
   }
 

@@ -80,6 +80,12 @@ public final class NettyRpcClient implements RpcClient, AutoCloseable {
     return result;
   }
 
+  @Override
+  public Coalescer getCoalescer(String address) {
+    ClientConnection connection = connections.get(new Route(address, false));
+    return connection == null ? Coalescer.NONE : connection.coalescer;
+  }
+
   private void startCall(
       EventLoop eventLoop,
       Route route,

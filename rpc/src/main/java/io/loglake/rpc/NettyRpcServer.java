@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** An RPC listener. It accepts connections from construction until {@link #close}. */
@@ -31,7 +32,7 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
    */
   private static final int MAX_ACCEPTS_PER_ITERATION = 4096;
 
-  private final Map<Long, Function<byte[], CompletableFuture<byte[]>>> handlers =
+  private final Map<Long, BiFunction<byte[], Coalescer, CompletableFuture<byte[]>>> handlers =
       new ConcurrentHashMap<>();
   private final EventLoopGroup eventLoops;
   private final String address;
@@ -95,6 +96,12 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
   @Override
   public void registerHandler(
       RpcMethod method, Function<byte[], CompletableFuture<byte[]>> handler) {
+    registerCoalescingHandler(method, (request, _) -> handler.apply(request));
+  }
+
+  @Override
+  public void registerCoalescingHandler(
+      RpcMethod method, BiFunction<byte[], Coalescer, CompletableFuture<byte[]>> handler) {
     handlers.put(Message.computeMethodId(method), handler);
   }
 
@@ -107,7 +114,7 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
    * Runs a handler. A method without one is {@code UNAVAILABLE}, because its service may still be
    * starting.
    */
-  CompletableFuture<byte[]> invokeHandler(long methodId, byte[] request) {
+  CompletableFuture<byte[]> invokeHandler(long methodId, byte[] request, Coalescer coalescer) {
     var handler = handlers.get(methodId);
     if (handler == null) {
       return CompletableFuture.failedFuture(
@@ -117,7 +124,7 @@ public final class NettyRpcServer implements RpcServer, AutoCloseable {
                   .formatted(address, methodId)));
     }
     try {
-      return handler.apply(request);
+      return handler.apply(request, coalescer);
     } catch (RuntimeException exception) {
       return CompletableFuture.failedFuture(exception);
     }

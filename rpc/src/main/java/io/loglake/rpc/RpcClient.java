@@ -13,4 +13,9 @@ public interface RpcClient {
    */
   CompletableFuture<byte[]> call(
       String address, RpcMethod method, byte[] request, Duration timeout);
+
+  /** Returns the coalescer of the connection that carries the non-bulk calls to {@code address}. */
+  default Coalescer getCoalescer(String address) {
+    return Coalescer.NONE;
+  }
 }

@@ -1,4 +1,17 @@
 package io.loglake.rpc;
 
-/** A method name. Bulk methods use separate connections, so they never delay small messages. */
-public record RpcMethod(String name, boolean isBulk) {}
+/**
+ * A method name.
+ *
+ * @param isBulk whether calls use separate connections, so that they never delay small messages
+ * @param allowsRelay whether a {@link RelayingRpcClient} may send calls through a third node
+ */
+public record RpcMethod(String name, boolean isBulk, boolean allowsRelay) {
+  public RpcMethod(String name, boolean isBulk) {
+    this(name, isBulk, false);
+  }
+
+  public RpcMethod withRelay() {
+    return new RpcMethod(name, isBulk, true);
+  }
+}

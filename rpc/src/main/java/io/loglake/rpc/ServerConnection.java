@@ -58,7 +58,7 @@ final class ServerConnection extends Connection {
                   "Too many calls on one connection: limit=" + MAX_RUNNING_CALLS)));
       return;
     }
-    CompletableFuture<byte[]> call = server.invokeHandler(methodId, request);
+    CompletableFuture<byte[]> call = server.invokeHandler(methodId, request, coalescer);
     runningCalls.put(callId, call);
     var _ =
         call.whenCompleteAsync(

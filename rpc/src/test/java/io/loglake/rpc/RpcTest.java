@@ -28,6 +28,7 @@ class RpcTest {
   private static final RpcMethod ECHO = new RpcMethod("echo", false);
   private static final RpcMethod HANG = new RpcMethod("hang", false);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final long UNREACHED_DELAY_NANOS = Duration.ofHours(1).toNanos();
   private static final RpcOptions OPTIONS = RpcOptions.create("secret");
 
   private final NettyRpcServer server = new NettyRpcServer(OPTIONS);
@@ -76,6 +77,61 @@ class RpcTest {
       expected.put(client.call(server.getAddress(), ECHO, request, TIMEOUT), request);
     }
     expected.forEach((call, request) -> assertThat(Arrays.equals(call.join(), request)).isTrue());
+  }
+
+  @Test
+  void sendsDeferredResponseWithTheNextResponse() {
+    var method = new RpcMethod("deferred", false);
+    server.registerCoalescingHandler(
+        method,
+        (request, coalescer) ->
+            CompletableFuture.supplyAsync(
+                () -> request, coalescer.createExecutor(UNREACHED_DELAY_NANOS)));
+    var call = client.call(server.getAddress(), method, new byte[] {7}, TIMEOUT);
+    assertThat(Futures.awaitCompletion(call, Duration.ofMillis(200))).isFalse();
+    while (!call.isDone()) {
+      client.call(server.getAddress(), ECHO, new byte[0], TIMEOUT).join();
+    }
+    assertThat(call.join()).containsExactly(7);
+  }
+
+  @Test
+  void runsDeferredActionOnResponse() throws Exception {
+    var bulkEcho = new RpcMethod("bulk_echo", true);
+    server.registerHandler(bulkEcho, CompletableFuture::completedFuture);
+    try (var singleThreadClient = new NettyRpcClient(createOptions(Map.of()))) {
+      var _ = singleThreadClient.call(server.getAddress(), HANG, new byte[0], TIMEOUT);
+      var handlerCall = hangingCalls.take();
+      var action = deferAction(singleThreadClient, UNREACHED_DELAY_NANOS);
+      // A call on the bulk connection completes after the shared I/O thread has queued the action.
+      singleThreadClient.call(server.getAddress(), bulkEcho, new byte[0], TIMEOUT).join();
+      assertThat(action).isNotDone();
+      handlerCall.complete(new byte[0]);
+      assertThat(action).succeedsWithin(TIMEOUT);
+    }
+  }
+
+  @Test
+  void runsDeferredActionOnTimeoutFullBatchAndClose() {
+    client.call(server.getAddress(), ECHO, new byte[0], TIMEOUT).join();
+    var action = deferAction(client, UNREACHED_DELAY_NANOS);
+    assertThat(Futures.awaitCompletion(action, Duration.ofMillis(100))).isFalse();
+    assertThat(deferAction(client, Duration.ofMillis(10).toNanos())).succeedsWithin(TIMEOUT);
+    assertThat(action).isCompleted();
+
+    for (int index = 0; index < ConnectionCoalescer.MAX_ACTION_COUNT; index++) {
+      action = deferAction(client, UNREACHED_DELAY_NANOS);
+    }
+    assertThat(action).succeedsWithin(TIMEOUT);
+
+    action = deferAction(client, UNREACHED_DELAY_NANOS);
+    client.close();
+    assertThat(action).succeedsWithin(TIMEOUT);
+  }
+
+  private CompletableFuture<Void> deferAction(NettyRpcClient caller, long maxDelayNanos) {
+    return CompletableFuture.runAsync(
+        () -> {}, caller.getCoalescer(server.getAddress()).createExecutor(maxDelayNanos));
   }
 
   @Test

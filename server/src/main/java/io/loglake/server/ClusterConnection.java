@@ -12,7 +12,7 @@ import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.rpc.NettyRpcClient;
-import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RelayingRpcClient;
 import io.loglake.rpc.RpcOptions;
 import io.loglake.s3.S3ObjectStore;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -28,6 +28,7 @@ public final class ClusterConnection implements AutoCloseable {
 
   private final NodeContext context;
   private final NettyRpcClient rpcClient;
+  private final RelayingRpcClient relayingClient;
   private final CatalogClient catalog;
 
   /**
@@ -42,6 +43,7 @@ public final class ClusterConnection implements AutoCloseable {
     }
     this.context = context;
     this.rpcClient = new NettyRpcClient(createRpcOptions(context));
+    this.relayingClient = new RelayingRpcClient(rpcClient);
     this.catalog =
         CatalogClient.start(
             context,
@@ -95,7 +97,7 @@ public final class ClusterConnection implements AutoCloseable {
   private ObjectStore createObjectStore(Membership membership, String localAddress) {
     return S3ObjectStore.isConfigured(context.settings())
         ? new S3ObjectStore(context.settings())
-        : new BlobObjectStore(membership, rpcClient, localAddress, context.meterRegistry());
+        : new BlobObjectStore(membership, relayingClient, localAddress, context.meterRegistry());
   }
 
   public Settings getSettings() {
@@ -115,8 +117,8 @@ public final class ClusterConnection implements AutoCloseable {
     return catalog.getObjectStore();
   }
 
-  public RpcClient getRpcClient() {
-    return rpcClient;
+  public RelayingRpcClient getRpcClient() {
+    return relayingClient;
   }
 
   @Override

@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the queries and signals the sessions of all query nodes. Thread-safe. */
 final class ClusterSessions {
-  private static final RpcMethod LIST_QUERIES = new RpcMethod("sql.list_queries", true);
-  private static final RpcMethod SIGNAL_BACKEND = new RpcMethod("sql.signal_backend", false);
+  private static final RpcMethod LIST_QUERIES = new RpcMethod("sql.list_queries", true).withRelay();
+  private static final RpcMethod SIGNAL_BACKEND =
+      new RpcMethod("sql.signal_backend", false).withRelay();
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   /** A reply as JSON and decoded. */

@@ -1,5 +1,7 @@
 package io.loglake.core.storage;
 
+import io.loglake.core.storage.ObjectStore.ObjectInfo;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<byte[]> readObject(String path) {
     return delegate.readObject(path);
+  }
+
+  @Override
+  public boolean isLocal(String path) {
+    return delegate.isLocal(path);
   }
 
   @Override

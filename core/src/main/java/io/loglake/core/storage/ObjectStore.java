@@ -15,6 +15,9 @@ public interface ObjectStore {
    */
   String CATALOG_PREFIX = "catalog-";
 
+  /** The suffix of lists of data files, of which a store may keep more replicas. */
+  String MANIFEST_SUFFIX = ".manifest";
+
   /** Completes once {@code content} is durable. Repeating a write of the same bytes is harmless. */
   CompletableFuture<Void> writeObject(String path, byte[] content);
 
@@ -31,6 +34,11 @@ public interface ObjectStore {
       String path, List<ByteRange> ranges, ReadPriority priority);
 
   CompletableFuture<byte[]> readObject(String path);
+
+  /** Returns whether reads of {@code path} are expected not to cross the network. Does no I/O. */
+  default boolean isLocal(String path) {
+    return false;
+  }
 
   /** Deletes an object. Deleting a missing object succeeds. */
   CompletableFuture<Void> deleteObject(String path);

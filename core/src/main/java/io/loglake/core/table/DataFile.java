@@ -47,4 +47,19 @@ public record DataFile(
         hotBucketRowCounts,
         0);
   }
+
+  /** Returns the entry of a copy of this file at {@code newPath}. */
+  public DataFile withPath(String newPath) {
+    return new DataFile(
+        newPath,
+        level,
+        rowCount,
+        sizeBytes,
+        footerBytes,
+        buckets,
+        times,
+        rowChecksum,
+        hotBucketRowCounts,
+        widestColumnBytes);
+  }
 }

@@ -1,0 +1,2 @@
+/** Authenticated calls between nodes, with optional TLS, relaying and coalescing. */
+package io.loglake.rpc;
