@@ -15,6 +15,9 @@ public interface ObjectStore {
    */
   String CATALOG_PREFIX = "catalog-";
 
+  /** The suffix of lists of data files, of which a store may keep more replicas. */
+  String MANIFEST_SUFFIX = ".manifest";
+
   /** Completes once {@code content} is durable. Repeating a write of the same bytes is harmless. */
   CompletableFuture<Void> writeObject(String path, byte[] content);
 
