@@ -62,7 +62,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
 
   /**
    * Off by default: it lowers p50 by up to a tenth and raises p99 by 15 to 38%. Set it if the
-   * median matters more; see journal/scheduling.md.
+   * median matters more; see journal/design/scheduling.md.
    */
   static final Setting<Duration> TARGET_MEDIAN_LATENCY =
       Setting.ofDuration(
