@@ -84,7 +84,7 @@ Commands follow `bin/loglake bench ingest`. Records are 453 bytes of JSON in zst
 | Rewrites of a row in the run | 1.17 | 2.00 |
 | Stored bytes a row | 35.9, 35.9, 35.7 | 36.9, 36.9, 37.4 |
 
-With compaction, this short run is 26% slower than at `48cf409`: it rewrites every row twice, and builds [secondary indexes](../docs/pruning.md).
+With compaction, this short run is 26% slower than at `48cf409`: it rewrites every row twice, and builds [secondary indexes](../../docs/internals/pruning.md).
 The remaining figures of this section predate those indexes, so the ratios with compaction are now lower. All nodes shared one 32-core machine, which was quiet unless a row says busy.
 
 | Flags | Result | Target |

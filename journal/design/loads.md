@@ -56,7 +56,7 @@ Over 5 funnel, 17 campaign and 6 lookup shapes, the new cold cost is 1.5, **3.9 
 
 ## Ids
 
-Repeated lookups used to load the id column, 8 bytes a row for `event_id`, and then index it. [Page filters](../docs/pruning.md#page-filters) take at most 2.7 and need no row order.
+Repeated lookups used to load the id column, 8 bytes a row for `event_id`, and then index it. [Page filters](../../docs/internals/pruning.md#page-filters) take at most 2.7 and need no row order.
 In the run above, warm lookups by session and order were 2.6 and 2.9 times as fast as the better peer. On `visitors` they **miss the floor**: 0.89 and 0.86 after 50 s of warm-up
 on an overloaded machine, and 17 and 12 times the peer's cost when cold. About half of such a lookup is the fixed cost of any query.
 

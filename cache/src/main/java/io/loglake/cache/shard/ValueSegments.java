@@ -52,6 +52,9 @@ public final class ValueSegments {
   /** Bounds the heap of the row ranges of one scan of a shard, and of all recent results. */
   private static final int MAX_RANGE_COUNT = 500_000;
 
+  /** The matches form one segment, and a row of a wide run may have a megabyte of text. */
+  private static final int MAX_WIDE_RUN_MATCH_COUNT = 128;
+
   /** The heap of a result without rows, in row ranges. */
   private static final int RESULT_WEIGHT = 25;
 
@@ -238,7 +241,10 @@ public final class ValueSegments {
       Scan scan) {
     List<MatchedRows> parts = new ArrayList<>();
     int keyFieldId = key.set.segments.getFirst().getTable().getSchema().bucketFieldId();
-    long remainingCount = maxRowCount;
+    long remainingCount =
+        key.set.files.stream().anyMatch(FileSet::mayHaveWideRun)
+            ? Math.min(maxRowCount, MAX_WIDE_RUN_MATCH_COUNT)
+            : maxRowCount;
     for (MatchedRows candidate : candidates) {
       MatchedRows part =
           search.verifyCandidates(

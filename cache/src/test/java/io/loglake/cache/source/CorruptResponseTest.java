@@ -1,4 +1,4 @@
-package io.loglake.cache;
+package io.loglake.cache.source;
 
 import static io.loglake.core.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,13 +17,15 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
+import io.loglake.format.FetchedRows;
 import io.loglake.format.RowChecksum;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CorruptResponseTest {
   private static final TableSchema SCHEMA = TableSchema.REJECTED_RECORDS;
@@ -46,8 +48,9 @@ class CorruptResponseTest {
       };
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void readsIndexesDictionariesAndPagesAgainAfterACorruptResponse(int level) {
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void readsIndexesDictionariesAndPagesAgainAfterACorruptResponse(
+      int level, boolean decodesDensePages) {
     Batch rows =
         Vectors.createBatch(
             SCHEMA.columns().stream().map(Column::type).toList(),
@@ -56,11 +59,12 @@ class CorruptResponseTest {
     await(store.writeObject("file", encoded.content()));
     Function<FileReaders, Batch> readRows =
         readers ->
-            await(
+            decodeRows(
+                await(
                     await(readers.openReader(encoded.file()))
                         .fetchBuckets(
-                            SCHEMA.columns(), BucketRange.ALL, TimeRange.ALL, ReadPriority.SCAN))
-                .decodeBatch();
+                            SCHEMA.columns(), BucketRange.ALL, TimeRange.ALL, ReadPriority.SCAN)),
+                decodesDensePages);
     var _ = readRows.apply(new FileReaders(store, 1 << 20));
 
     // The first range is the file's tail, whose last byte is not used.
@@ -72,5 +76,15 @@ class CorruptResponseTest {
       assertThat(RowChecksum.computeChecksum(SCHEMA.columns(), readRows.apply(readers)))
           .isEqualTo(encoded.file().rowChecksum());
     }
+  }
+
+  private static Batch decodeRows(FetchedRows rows, boolean decodesDensePages) {
+    return decodesDensePages
+        ? new Batch(
+            IntStream.range(0, SCHEMA.columns().size())
+                .mapToObj(index -> rows.decodeDensePage(index, null).toVector())
+                .toList(),
+            rows.getRowCount())
+        : rows.decodeBatch();
   }
 }
