@@ -55,7 +55,7 @@ because the load derived a `CREATE TABLE` from that empty catalog; the load was 
 |---|---|---|
 | `ADD COLUMN` with `INSERT`, beside another session's `ADD COLUMN`, failed with `XX000`. With `IF NOT EXISTS` and two columns in the other order, it stored swapped values. | The field id of an uncommitted column is provisional. Rows were encoded before the definition was checked, and the check ignored names. | `40001`, before any file is written. |
 | After another session renamed a table, a transaction read it without its own changes. | Pending writes are found by name. | `40001`. |
-| TW1: of 21 `DELETE`s from 12 sessions on one file of 12 million rows, 7 committed, 8 got `53000`, 2 timed out and 4 found the 2 GiB blob disk full. No node ran out of memory, and the rows were right. | Each commit voids the other rewrites, whose outputs stay until the upload timeout. | Open. A lock on the coordinator would not cover other nodes; the writers' file reservations could order deletions. Neither was built. |
+| TW1: of 21 `DELETE`s from 12 sessions on one file of 12 million rows, 7 committed, 8 got `53000`, 2 timed out and 4 found the 2 GiB blob disk full. No node ran out of memory, and the rows were right. | Each commit voids the other rewrites, whose outputs stay until the upload timeout. | The planner's file reservations now grant each file to one transaction until it ends. One that waits for an older transaction holds nothing, which excludes deadlocks. A lock on the coordinator would not cover other nodes, and a lease for each table would also serialize deletions of different files. Each waiting statement still searches the id columns of every new version of the file. |
 
 These passed: 8 kinds of rename and swap of Kafka tables with the writer, Kafka or both down (without Kafka, 4 kinds fail with `58030` and succeed later), 1,224 commits beside column changes,
 951 contended `SERIALIZABLE` and `REPEATABLE READ` commits, and 186 random statements with savepoints against a model.

@@ -75,21 +75,23 @@ final class RowDeletion {
     this.cancellationCheck = cancellationCheck;
   }
 
+  /** Returns the files in which the last {@link #searchFiles} found a row to delete. */
+  Set<DataFile> getAffectedFiles() {
+    return positionsByFile.keySet();
+  }
+
   /**
-   * Rewrites the affected files of {@code table}. Returns false if a merge is about to replace one.
+   * Rewrites the affected files. Returns false if a merge or another DELETE is about to replace
+   * one.
    */
-  boolean tryRewriteFiles(TableSnapshot table) {
-    if (rowIds.getRowCount() == 0) {
-      return true;
-    }
-    searchFiles(table);
-    Set<String> mergingPaths = reserveFiles();
+  boolean tryRewriteFiles(TableSnapshot table, FileReservations.Reply reply) {
     boolean waitsForMerges = System.nanoTime() - mergeWaitDeadlineNanos < 0;
     rewriteFiles(
         table.getDefinition(),
         positionsByFile.keySet().stream()
             .filter(file -> !outputsByFile.containsKey(file))
-            .filter(file -> !waitsForMerges || !mergingPaths.contains(file.path()))
+            .filter(file -> !reply.deniedPaths().contains(file.path()))
+            .filter(file -> !waitsForMerges || !reply.mergingPaths().contains(file.path()))
             .toList());
     return outputsByFile.size() == positionsByFile.size();
   }
@@ -106,14 +108,10 @@ final class RowDeletion {
     return isRejected ? TableSchema.REJECTED_RECORDS : table.schema();
   }
 
-  private Set<String> reserveFiles() {
-    return positionsByFile.isEmpty()
-        ? Set.of()
-        : FileReservations.reserveFiles(
-            services.catalog(), services.client(), positionsByFile.keySet());
-  }
-
-  private void searchFiles(TableSnapshot table) {
+  void searchFiles(TableSnapshot table) {
+    if (rowIds.getRowCount() == 0) {
+      return;
+    }
     Set<DataFile> liveFiles =
         new HashSet<>(
             isRejected
@@ -247,7 +245,7 @@ final class RowDeletion {
     }
   }
 
-  /** Renews the reservations until all tasks have succeeded, and throws the first failure. */
+  /** Waits until all tasks have succeeded, and throws the first failure. */
   private void waitForTasks(Collection<CompletableFuture<byte[]>> responses) {
     CompletableFuture<Void> completion =
         CompletableFuture.allOf(responses.toArray(CompletableFuture[]::new));
@@ -261,7 +259,6 @@ final class RowDeletion {
             ErrorCode.UNAVAILABLE, "DELETE needs a writer to rewrite files, and no writer is up");
       }
       services.dispatcher().dispatchTasks();
-      reserveFiles();
     }
   }
 }

@@ -20,7 +20,9 @@ import io.loglake.core.vector.Batch;
 import io.loglake.format.RowInsertion;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -87,9 +89,19 @@ public final class RowWriter {
       List<TableWrite> writes, Consumer<DefinitionBatch> definitions, Runnable cancellationCheck) {
     List<PreparedWrite> prepared =
         writes.stream().map(write -> prepareWrite(write, cancellationCheck)).toList();
+    try (var reservation = new DeletionReservation(catalog, services.client())) {
+      commitPreparedWrites(prepared, reservation, definitions, cancellationCheck);
+    }
+  }
+
+  private void commitPreparedWrites(
+      List<PreparedWrite> prepared,
+      DeletionReservation reservation,
+      Consumer<DefinitionBatch> definitions,
+      Runnable cancellationCheck) {
     Multiset<CommitResult> conflicts = HashMultiset.create();
     while (true) {
-      boolean isReady = tryRewriteFiles(prepared);
+      boolean isReady = tryRewriteFiles(prepared, reservation);
       cancellationCheck.run();
       if (!isReady) {
         Uninterruptibles.sleepUninterruptibly(MERGE_POLL_INTERVAL);
@@ -103,7 +115,7 @@ public final class RowWriter {
                 definitions.accept(batch);
                 changes.forEach(batch::changeFiles);
                 // A DELETE that finds no row may repeat one that no backup holds.
-                if (!writes.isEmpty()) {
+                if (!prepared.isEmpty()) {
                   batch.requireBackup();
                 }
               });
@@ -154,16 +166,26 @@ public final class RowWriter {
   }
 
   /** The open snapshot keeps the input files from garbage collection. */
-  private boolean tryRewriteFiles(List<PreparedWrite> writes) {
+  private boolean tryRewriteFiles(List<PreparedWrite> writes, DeletionReservation reservation) {
     boolean isReady = true;
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      Map<RowDeletion, TableSnapshot> tablesByDeletion = new LinkedHashMap<>();
       for (PreparedWrite prepared : writes) {
         // The batch creates an absent table, or refuses its changes.
         if (snapshot.findTable(prepared.write.table().tableId()).orElse(null)
             instanceof TableSnapshot table) {
-          isReady &= prepared.deletion.tryRewriteFiles(table);
-          isReady &= prepared.rejectedDeletion.tryRewriteFiles(table);
+          tablesByDeletion.put(prepared.deletion, table);
+          tablesByDeletion.put(prepared.rejectedDeletion, table);
         }
+      }
+      tablesByDeletion.forEach(RowDeletion::searchFiles);
+      FileReservations.Reply reply =
+          reservation.reserveFiles(
+              tablesByDeletion.keySet().stream()
+                  .flatMap(deletion -> deletion.getAffectedFiles().stream())
+                  .toList());
+      for (var entry : tablesByDeletion.entrySet()) {
+        isReady &= entry.getKey().tryRewriteFiles(entry.getValue(), reply);
       }
     }
     return isReady;

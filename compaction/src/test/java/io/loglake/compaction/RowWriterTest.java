@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
+import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -15,7 +16,6 @@ import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.Vectors;
-import io.loglake.testing.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.BitSet;
@@ -109,12 +109,17 @@ class RowWriterTest {
   void keepsADeletionThatCommitsDuringTheRewrite() {
     appendFiles(1);
     TableWrite other = selectRows(offset -> offset % 2 == 0);
-    deleteRows(selectRows(offset -> offset % 3 == 0), runOnce(() -> deleteRows(other, NO_ACTION)));
+    deleteRows(
+        selectRows(offset -> offset % 3 == 0),
+        runOnce(
+            () ->
+                harness
+                    .createRowWriter(false, NO_ACTION)
+                    .commitWrites(List.of(other), _ -> {}, NO_ACTION)));
     assertOffsets(1500, offset -> offset % 2 != 0 && offset % 3 != 0);
   }
 
   @Test
-  @ExpectedFailure("TW1")
   void rewritesAFileAtMostOnceForEachConcurrentDeletion() {
     appendFiles(1);
     AtomicInteger taskCount = new AtomicInteger();
@@ -129,11 +134,26 @@ class RowWriterTest {
           taskCount.incrementAndGet();
           firstTaskStart.complete(null);
           // This times out if otherDeletion waits for the file.
-          var _ = Futures.awaitCompletion(otherDeletion, MINUTE);
+          var _ = Futures.awaitCompletion(otherDeletion, Duration.ofSeconds(3));
         });
     otherDeletion.join();
 
     assertThat(taskCount).hasValueLessThanOrEqualTo(2);
+    assertOffsets(1500, offset -> offset != 1 && offset != 2);
+  }
+
+  @Test
+  void grantsFilesWithoutADeadlockUntilTheReservationExpires() {
+    AtomicInteger nowMillis = new AtomicInteger();
+    FileReservations reservations = new FileReservations(nowMillis::get);
+
+    assertThat(listDeniedPaths(reservations, "1", "a")).isEmpty();
+    assertThat(listDeniedPaths(reservations, "2", "b")).isEmpty();
+    assertThat(listDeniedPaths(reservations, "1", "a", "b")).containsExactly("b");
+    assertThat(listDeniedPaths(reservations, "2", "a", "b")).containsOnly("a", "b");
+    assertThat(listDeniedPaths(reservations, "1", "a", "b")).isEmpty();
+    nowMillis.set(60_000);
+    assertThat(listDeniedPaths(reservations, "2", "a", "b")).isEmpty();
   }
 
   @Test
@@ -325,6 +345,13 @@ class RowWriterTest {
     assertThat(harness.readRows())
         .extracting(row -> row.get(OFFSET_INDEX))
         .isEqualTo(LongStream.range(0, endOffset).filter(isExpected).boxed().toList());
+  }
+
+  private static Set<String> listDeniedPaths(
+      FileReservations reservations, String transactionId, String... paths) {
+    byte[] request = Json.encode(new FileReservations.Request(transactionId, List.of(paths)));
+    return Json.decode(reservations.handleRequest(request), FileReservations.Reply.class)
+        .deniedPaths();
   }
 
   private static Runnable runOnce(Runnable action) {
