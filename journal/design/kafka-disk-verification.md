@@ -70,7 +70,17 @@ because the header repair raised the diverged batch's epoch. Only that version w
 
 **Availability, open.** Node 3 is down, and node 1 crashes and reboots. e72d234 resumes in about 20 s; this version waits for node 3.
 The survivors' disks look the same if node 3 returned during a catalog outage, acknowledged records with node 1 while node 2 was cut off,
-and node 1 was then rolled back. So no fix was attempted. `startsARebootedNodeWhileAnotherStaysDown` is an expected failure under B7.
+and node 1 was then rolled back. Fsyncs prove nothing here, since a copy of the disk is just as consistent. Nor does the catalog, which saw none of it.
+
+*Fixed if node 3 was shut down.* A restart needs the catalog, so a node that is known to have stopped cannot return unnoticed. It publishes its generation
+after its shutdown, and the running nodes store that on their disks (`StoppedPeers`). A disk with that entry has everything up to the shutdown, and while the
+generation is unchanged, every later write reached another node that is present. Cost: one catalog write at a shutdown, or 2 s if the catalog is down.
+Test: `startsARebootedNodeOnlyWhileAnotherStaysShutDown`.
+
+*Open if node 3 crashed.* Nobody can tell that from a pause or a cut, after which it returns without the catalog. The two histories stay equal as long as any
+two Kafka nodes may acknowledge records during a catalog outage. A fenced node would have to be readmitted through the catalog before it acknowledges
+metadata. That was not built: it blocks Kafka's Raft thread on the catalog, and stops ingest in another pair of faults instead. A refused connection is no
+proof either, because a firewall refuses too. `startsARebootedNodeWhileAnotherStaysDown` is the expected failure under B7.
 
 **No find:** an upgrade from killed e72d234 nodes and a reboot of all nodes under load, each with 1, 3 and 5 brokers; one of five down while
 another reboots; five reboots of all nodes around a leader change; a graceful reboot after which two of three return; a restore without

@@ -53,6 +53,10 @@ final class DiskGeneration {
     }
   }
 
+  static long readCatalogValue(Catalog catalog, String nodeId) {
+    return getValue(openProperty(catalog, nodeId).read());
+  }
+
   /** The local catalog replica must be current. */
   boolean isDiskOutdated() throws IOException {
     return readDiskValue() < getValue(property.read());

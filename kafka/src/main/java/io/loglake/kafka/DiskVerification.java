@@ -11,6 +11,7 @@ import io.loglake.kafka.log.SegmentFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares a disk with those of all other nodes before Kafka starts, if neither its {@link
  * DiskGeneration} nor its {@link LogWitness} excludes a rollback. Fewer nodes do not suffice: the
- * in-sync sets that would show which ones hold every record may have been rolled back too.
+ * in-sync sets that would show which ones hold every record may have been rolled back too. Only
+ * {@link StoppedPeers} may be absent.
  */
 final class DiskVerification {
   private static final Logger LOG = LoggerFactory.getLogger(DiskVerification.class);
@@ -56,13 +58,16 @@ final class DiskVerification {
    * Copies what the other nodes have and this disk lacks. Returns false if the node must instead
    * rejoin like one with an outdated disk.
    */
-  boolean completeDisk(KafkaRegistry registry, boolean acceptsDataLoss)
+  boolean completeDisk(KafkaRegistry registry, Set<String> stoppedNodeIds, boolean acceptsDataLoss)
       throws IOException, InterruptedException {
     while (registry.brokers().size() > 1) {
       Map<KafkaRegistry.Broker, LogDirectory.LogEnd> metadataEnds =
           recovery.fetchMetadataLogEnds(registry, 0);
+      Set<String> coveredNodeIds = new HashSet<>(stoppedNodeIds);
+      coveredNodeIds.add(nodeId);
+      metadataEnds.keySet().forEach(peer -> coveredNodeIds.add(peer.nodeId()));
       try {
-        if (acceptsDataLoss || metadataEnds.size() >= registry.brokers().size() - 1) {
+        if (acceptsDataLoss || coveredNodeIds.size() >= registry.brokers().size()) {
           if (registry.isOnlyController(nodeId) && isMetadataBehind(metadataEnds.values())) {
             return false;
           }

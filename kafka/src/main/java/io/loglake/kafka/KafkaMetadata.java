@@ -43,6 +43,16 @@ record KafkaMetadata(MetadataImage image) {
                 state.replicas.length > 1 && state.isr.length == 1 && state.isr[0] == brokerId);
   }
 
+  /** Returns whether each partition of the broker has enough other in-sync replicas for a write. */
+  boolean isWritableWithout(int brokerId) {
+    return getPartitions().values().stream()
+        .filter(state -> Ints.contains(state.replicas, brokerId))
+        .allMatch(
+            state ->
+                !Ints.contains(state.isr, brokerId)
+                    && state.isr.length >= BrokerProperties.MIN_IN_SYNC_COUNT);
+  }
+
   /** Returns whether the controller can make the broker a leader. */
   boolean isBrokerActive(int brokerId) {
     var broker = image.cluster().broker(brokerId);

@@ -67,6 +67,7 @@ public final class KafkaService implements AutoCloseable {
   private final LogDirectory logDirectory;
   private final BrokerRegistration registration;
   private final DiskGeneration generation;
+  private final StoppedPeers stoppedPeers;
   private final ReplicaRecovery recovery;
   private final LogTailRecovery tailRecovery;
   private final LogWitness witness;
@@ -120,6 +121,7 @@ public final class KafkaService implements AutoCloseable {
             rpcClient);
     registration = new BrokerRegistration(context, catalog, logDirectory, rpcServer, rpcClient);
     generation = new DiskGeneration(context, catalog);
+    stoppedPeers = new StoppedPeers(context, catalog);
     recovery = new ReplicaRecovery(context, topics, catalog, logDirectory);
     tailRecovery = new LogTailRecovery(logDirectory, this::isInSync, rpcServer, rpcClient);
     witness = new LogWitness(context, logDirectory);
@@ -244,6 +246,9 @@ public final class KafkaService implements AutoCloseable {
             () -> registryProperty.read().value(),
             () -> runTask(() -> logDirectory.deleteTrimmedSegments(topics)));
         runKafka(registration.waitForRegistration(acceptsDataLoss), acceptsDataLoss.get());
+        if (isClosed) {
+          publishShutdown();
+        }
       } catch (Exception failure) {
         if (!firstStart.isDone() && !disk.isFull()) {
           isClosed = true;
@@ -258,6 +263,16 @@ public final class KafkaService implements AutoCloseable {
     executor.shutdown();
     topics.close();
     var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, MAINTENANCE_INTERVAL);
+  }
+
+  /** The catalog may be down, and then nothing is published. */
+  private void publishShutdown() {
+    if (registryProperty.read().value() instanceof KafkaRegistry registry
+        && !registry.isOnlyController(context.nodeId())) {
+      Uninterruptibles.joinUninterruptibly(
+          Thread.startVirtualThread(() -> runTask(stoppedPeers::publishShutdown)),
+          MAINTENANCE_INTERVAL);
+    }
   }
 
   /** Returns when Kafka has stopped again. */
@@ -335,7 +350,10 @@ public final class KafkaService implements AutoCloseable {
         witness.confirmsDisk(isRecorded)
             && (isRecorded || !registry.isOnlyController(context.nodeId()));
     if (!isConfirmed) {
-      return verification.completeDisk(registry, acceptsDataLoss);
+      // A disk that is known to be behind may have lost more than its latest writes.
+      Set<String> stoppedNodeIds =
+          witness.findUnreachedEnds().isEmpty() ? stoppedPeers.listNodeIds(registry) : Set.of();
+      return verification.completeDisk(registry, stoppedNodeIds, acceptsDataLoss);
     }
     if (logDirectory.hasCrashed()) {
       for (KafkaRegistry.Broker peer : peers) {
@@ -426,6 +444,10 @@ public final class KafkaService implements AutoCloseable {
     }
     generation.advance();
     registration.registerNode();
+    if (current.kafka().findBrokerMetadata().orElse(null) instanceof KafkaMetadata metadata
+        && registryProperty.read().value() instanceof KafkaRegistry registry) {
+      stoppedPeers.storeShutdowns(registry, metadata);
+    }
   }
 
   private void updateReplication() throws IOException {

@@ -267,6 +267,8 @@ public final class KafkaTestCluster implements AutoCloseable {
   /** Makes a stopped node's disk look as after a crash of its process, or of its machine. */
   void simulateCrash(int number, boolean isReboot) throws IOException {
     Files.deleteIfExists(getDataDirectory(number).resolve("log/.kafka_cleanshutdown"));
+    var shutdown = StoppedPeers.openProperty(catalog, "kafka-" + number);
+    shutdown.compareAndSet(shutdown.read().version(), null);
     if (isReboot) {
       FileUtils.cleanDirectory(getWitnessDirectory(number).toFile());
     }

@@ -222,12 +222,44 @@ class ReplicaRecoveryTest {
   }
 
   @Test
+  void startsARebootedNodeOnlyWhileAnotherStaysShutDown() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      Path shutdownsFile = cluster.getDataDirectory(2).resolve("stopped-peers.v1");
+      cluster.startControllers();
+      cluster.createTopic(List.of(List.of(2, 1, 3)));
+      cluster.stopNodes(1);
+      cluster.produceRecords(0, 5, 100);
+      waitUntil("the stored shutdown", () -> shutdownsFile.toFile().length() > 0);
+      byte[] storedShutdowns = Files.readAllBytes(shutdownsFile);
+      cluster.stopNodes(2);
+      cluster.simulateCrash(2, true);
+
+      cluster.startNodes(2);
+
+      cluster.produceRecords(0, 1, 100);
+      byte[] oldSegment = Files.readAllBytes(cluster.getFirstSegment(2, 0));
+      cluster.startNodes(1);
+      cluster.waitForInSyncReplicas(1, 2, 3);
+      cluster.stopNodes(3);
+      cluster.produceRecords(0, 4, 100);
+      cluster.stopNodes(1);
+      cluster.stopNodes(2);
+      cluster.simulateCrash(2, true);
+      Files.write(shutdownsFile, storedShutdowns);
+      Files.write(cluster.getFirstSegment(2, 0), oldSegment);
+
+      assertKeepsRecordsUntilNode1Returns(cluster);
+    }
+  }
+
+  @Test
   @ExpectedFailure("B7")
   void startsARebootedNodeWhileAnotherStaysDown() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
       cluster.startControllers();
       cluster.createTopic(List.of(List.of(1, 2, 3)));
       cluster.stopNodes(3);
+      cluster.simulateCrash(3, false);
       cluster.produceRecords(0, 10, 100);
       cluster.stopNodes(2);
       cluster.simulateCrash(2, true);
