@@ -101,14 +101,18 @@ public final class IngestAdmin {
       if (topic.isPresent()) {
         topicPartitionCount = topic.get().partitionCount();
         endOffsets =
-            topics.listUncommittedOffsets(topic.get(), OffsetSpec.latest(), OFFSET_TIMEOUT);
+            topics
+                .getOffsets()
+                .listUncommittedOffsets(topic.get(), OffsetSpec.latest(), OFFSET_TIMEOUT);
         // Read second, so that only an open transaction puts a stable offset below the end offset.
         stableOffsets =
-            topics.listOffsets(
-                topic.get().name(),
-                List.copyOf(endOffsets.keySet()),
-                OffsetSpec.latest(),
-                OFFSET_TIMEOUT);
+            topics
+                .getOffsets()
+                .listOffsets(
+                    topic.get().name(),
+                    List.copyOf(endOffsets.keySet()),
+                    OffsetSpec.latest(),
+                    OFFSET_TIMEOUT);
       }
     } catch (LogLakeException exception) {
       outage = exception.getMessage();

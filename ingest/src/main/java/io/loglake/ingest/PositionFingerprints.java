@@ -63,8 +63,10 @@ public final class PositionFingerprints {
       return Map.of();
     }
     Map<Integer, Long> logStartOffsets =
-        topics.listOffsets(
-            topic.name(), List.copyOf(offsets.keySet()), OffsetSpec.earliest(), timeout);
+        topics
+            .getOffsets()
+            .listOffsets(
+                topic.name(), List.copyOf(offsets.keySet()), OffsetSpec.earliest(), timeout);
     try (LogReader reader = topics.openReader(topic, timeout)) {
       return reader.fetchPositions(offsets, logStartOffsets);
     }

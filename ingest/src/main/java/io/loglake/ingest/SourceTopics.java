@@ -1,16 +1,13 @@
 package io.loglake.ingest;
 
-import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
-import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
-import io.loglake.ingest.fetch.LeaderEpochs;
 import io.loglake.ingest.fetch.LogReader;
 import java.time.Clock;
 import java.time.Duration;
@@ -27,7 +24,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -36,15 +32,12 @@ import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -85,8 +78,6 @@ public final class SourceTopics implements AutoCloseable {
   private static final Duration PLACEMENT_RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration AUTHENTICATION_RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
-  private static final int DEPOSED_LEADER_TIMEOUT_FACTOR = 3;
-  private static final Duration DEPOSED_LEADER_RETRY_DELAY = Duration.ofMillis(500);
   private static final int CALL_TIMEOUT_MILLIS = 15_000;
   private static final int ATTEMPT_TIMEOUT_MILLIS = 3_000;
 
@@ -314,7 +305,7 @@ public final class SourceTopics implements AutoCloseable {
    */
   private void waitForLeaders(Topic topic) {
     long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
-    while (listOffsets(topic, OffsetSpec.latest(), LEADER_TIMEOUT.dividedBy(6)).size()
+    while (getOffsets().listOffsets(topic, OffsetSpec.latest(), LEADER_TIMEOUT.dividedBy(6)).size()
             < topic.partitionCount()
         && System.nanoTime() - deadlineNanos < 0) {
       Uninterruptibles.sleepUninterruptibly(VISIBILITY_DELAY);
@@ -399,135 +390,12 @@ public final class SourceTopics implements AutoCloseable {
     }
   }
 
-  /**
-   * Returns an offset of each partition whose leader answers within {@code timeout}. The latest
-   * offset is the last stable offset, which excludes open transactions.
-   */
-  public Map<Integer, Long> listOffsets(Topic topic, OffsetSpec specification, Duration timeout) {
-    return listOffsets(
-        topic.name(),
-        IntStream.range(0, topic.partitionCount()).boxed().toList(),
-        specification,
-        timeout);
-  }
-
-  public Map<Integer, Long> listOffsets(
-      String topicName, List<Integer> partitions, OffsetSpec specification, Duration timeout) {
-    return listOffsets(
-        topicName, partitions, specification, IsolationLevel.READ_COMMITTED, timeout);
-  }
-
-  public Map<Integer, Long> listOffsets(
-      String topicName,
-      List<Integer> partitions,
-      OffsetSpec specification,
-      IsolationLevel isolation,
-      Duration timeout) {
-    return extractOffsets(requestOffsets(topicName, partitions, specification, isolation, timeout));
-  }
-
-  /**
-   * Like {@link #listUncommittedOffsets} for the latest offsets, but asks again while a leader's
-   * epoch is older than that in {@code positions} or in any broker's metadata. After {@link
-   * #DEPOSED_LEADER_TIMEOUT_FACTOR} times {@code timeout}, it omits the partition if a broker has
-   * the newer epoch. Otherwise the cluster was rolled back, and the offset is right.
-   */
-  public Map<Integer, Long> listCurrentEndOffsets(
-      Topic topic, Map<Integer, SourcePosition> positions, Duration timeout) {
-    long deadlineNanos =
-        System.nanoTime() + timeout.multipliedBy(DEPOSED_LEADER_TIMEOUT_FACTOR).toNanos();
-    Map<Integer, Integer> minEpochs =
-        new HashMap<>(
-            LeaderEpochs.fetchHighestEpochs(
-                createClientProperties(), topic.name(), topic.topicId()));
-    long missingDeadlineNanos = System.nanoTime() + timeout.toNanos();
-    Map<Integer, Integer> brokerEpochs = Map.copyOf(minEpochs);
-    // The broker that described the topic may not know of added partitions.
-    List<Integer> partitions =
-        IntStream.range(0, Math.max(topic.partitionCount(), minEpochs.size())).boxed().toList();
-    Maps.filterValues(positions, position -> position.topicId().equals(topic.topicId()))
-        .forEach(
-            (partition, position) -> minEpochs.merge(partition, position.leaderEpoch(), Math::max));
-    while (true) {
-      var responses =
-          requestOffsets(
-              topic.name(),
-              partitions,
-              OffsetSpec.latest(),
-              IsolationLevel.READ_UNCOMMITTED,
-              timeout);
-      // A request fails at once if the broker that was asked for the leaders lacks the topic.
-      boolean isComplete =
-          responses.size() == partitions.size() || System.nanoTime() - missingDeadlineNanos >= 0;
-      if ((isComplete && omitOutdatedResponses(responses, minEpochs).size() == responses.size())
-          || System.nanoTime() - deadlineNanos >= 0) {
-        return extractOffsets(omitOutdatedResponses(responses, brokerEpochs));
-      }
-      Uninterruptibles.sleepUninterruptibly(DEPOSED_LEADER_RETRY_DELAY);
-    }
+  public TopicOffsets getOffsets() {
+    return new TopicOffsets(this);
   }
 
   public LogReader openReader(Topic topic, Duration timeout) {
     return new LogReader(createClientProperties(), topic.name(), topic.topicId(), timeout);
-  }
-
-  private static Map<Integer, ListOffsetsResultInfo> omitOutdatedResponses(
-      Map<Integer, ListOffsetsResultInfo> responses, Map<Integer, Integer> minEpochs) {
-    return Maps.filterEntries(
-        responses,
-        response ->
-            response.getValue().leaderEpoch().orElse(Integer.MAX_VALUE)
-                >= minEpochs.getOrDefault(response.getKey(), -1));
-  }
-
-  private static Map<Integer, Long> extractOffsets(Map<Integer, ListOffsetsResultInfo> responses) {
-    return new HashMap<>(Maps.transformValues(responses, ListOffsetsResultInfo::offset));
-  }
-
-  private Map<Integer, ListOffsetsResultInfo> requestOffsets(
-      String topicName,
-      List<Integer> partitions,
-      OffsetSpec specification,
-      IsolationLevel isolation,
-      Duration timeout) {
-    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-    partitions.forEach(
-        partition -> request.put(new TopicPartition(topicName, partition), specification));
-    Map<Integer, ListOffsetsResultInfo> offsets = new HashMap<>();
-    for (int timeoutMillis : splitTimeout(timeout.toMillis())) {
-      if (request.isEmpty()) {
-        break;
-      }
-      var result =
-          getAdmin()
-              .listOffsets(
-                  Map.copyOf(request), new ListOffsetsOptions(isolation).timeoutMs(timeoutMillis));
-      for (TopicPartition partition : List.copyOf(request.keySet())) {
-        try {
-          offsets.put(partition.partition(), awaitResult(result.partitionResult(partition)));
-        } catch (LogLakeException exception) {
-          if (exception.getCause() instanceof TimeoutException) {
-            continue;
-          }
-          if (exception.getErrorCode() != ErrorCode.UNAVAILABLE) {
-            throw exception;
-          }
-        }
-        request.remove(partition);
-      }
-    }
-    return offsets;
-  }
-
-  /** Like {@link #listOffsets(Topic, OffsetSpec, Duration)}, but includes open transactions. */
-  public Map<Integer, Long> listUncommittedOffsets(
-      Topic topic, OffsetSpec specification, Duration timeout) {
-    return listOffsets(
-        topic.name(),
-        IntStream.range(0, topic.partitionCount()).boxed().toList(),
-        specification,
-        IsolationLevel.READ_UNCOMMITTED,
-        timeout);
   }
 
   /** Deletes the records below the given offset of each partition. */
@@ -635,7 +503,7 @@ public final class SourceTopics implements AutoCloseable {
    * Returns the timeout of each attempt. One admin call may wait for a silent broker until its
    * deadline, whereas a new call selects a broker again. The last attempt is the longest.
    */
-  private static List<Integer> splitTimeout(long timeoutMillis) {
+  static List<Integer> splitTimeout(long timeoutMillis) {
     List<Integer> timeouts = new ArrayList<>();
     long remainingMillis = timeoutMillis;
     while (remainingMillis > 2 * ATTEMPT_TIMEOUT_MILLIS) {
@@ -660,7 +528,7 @@ public final class SourceTopics implements AutoCloseable {
     }
   }
 
-  private <T> T awaitResult(KafkaFuture<T> future) {
+  <T> T awaitResult(KafkaFuture<T> future) {
     try {
       return future.get();
     } catch (InterruptedException exception) {

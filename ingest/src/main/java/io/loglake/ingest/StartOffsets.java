@@ -66,7 +66,7 @@ final class StartOffsets {
   private static List<Long> listAllOffsets(
       SourceTopics topics, SourceTopics.Topic topic, OffsetSpec specification) {
     Map<Integer, Long> offsets =
-        new TreeMap<>(topics.listOffsets(topic, specification, OFFSET_TIMEOUT));
+        new TreeMap<>(topics.getOffsets().listOffsets(topic, specification, OFFSET_TIMEOUT));
     if (offsets.size() < topic.partitionCount()) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,

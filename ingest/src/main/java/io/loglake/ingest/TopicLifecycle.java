@@ -165,7 +165,11 @@ public final class TopicLifecycle {
           && snapshot.getTables().stream()
               .noneMatch(
                   table -> SourceTopics.getTopicName(table.getDefinition()).equals(topic.name()))
-          && topics.listOffsets(topic, OffsetSpec.latest(), FAILOVER_TIMEOUT).values().stream()
+          && topics
+              .getOffsets()
+              .listOffsets(topic, OffsetSpec.latest(), FAILOVER_TIMEOUT)
+              .values()
+              .stream()
               .anyMatch(offset -> offset > 0);
     }
   }
@@ -177,7 +181,7 @@ public final class TopicLifecycle {
       Consumer<String> noticeConsumer) {
     Optional<Map<Integer, Long>> requiredOffsets = findRequiredStartOffsets(table, topic);
     Map<Integer, Long> earliestOffsets =
-        topics.listOffsets(topic, OffsetSpec.earliest(), FAILOVER_TIMEOUT);
+        topics.getOffsets().listOffsets(topic, OffsetSpec.earliest(), FAILOVER_TIMEOUT);
     InitialOffsets.addToBatch(
         table,
         batch,
@@ -256,6 +260,7 @@ public final class TopicLifecycle {
               .keySet()
               .retainAll(
                   topics
+                      .getOffsets()
                       .listOffsets(
                           topic.name(),
                           List.copyOf(startPositions.keySet()),
@@ -279,7 +284,8 @@ public final class TopicLifecycle {
         && initial.topicId().equals(topic.topicId())) {
       return initial.offsetsByPartition();
     }
-    Map<Integer, Long> offsets = topics.listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
+    Map<Integer, Long> offsets =
+        topics.getOffsets().listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
     return offsets.size() < topic.partitionCount() ? null : offsets;
   }
 
@@ -353,7 +359,7 @@ public final class TopicLifecycle {
         endPositions.putAll(
             new PositionFingerprints(topics, found)
                 .fetchPositions(
-                    topics.listCurrentEndOffsets(found, positions, FAILOVER_TIMEOUT),
+                    topics.getOffsets().listCurrentEndOffsets(found, positions, FAILOVER_TIMEOUT),
                     FAILOVER_TIMEOUT));
       }
     } catch (LogLakeException exception) {

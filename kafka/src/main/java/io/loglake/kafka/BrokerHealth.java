@@ -36,7 +36,7 @@ final class BrokerHealth {
     METADATA_STALLED(30, "it receives no metadata from a controller majority"),
     UNREACHABLE(20, "the other Kafka nodes cannot connect to its kafka.port"),
     // Longer than the faults above, so that a node which they stop is the only one to stop.
-    PARTIAL_CUT(45, "it is cut off from another Kafka node or from most writers"),
+    PARTIAL_NETWORK_PARTITION(45, "it is cut off from another Kafka node or from most writers"),
     REQUESTS_STALLED(60, "requests that clients do not finish sending hold all request memory"),
     CONTROLLER_MOVED(5, "a controller has a new address"),
     DISK_FULL(5, "its disk is full");
@@ -123,10 +123,10 @@ final class BrokerHealth {
     // An idle controller appends a record twice a second.
     countCheck(Fault.METADATA_STALLED, metadataOffset == lastMetadataOffset && isRedundant);
     countCheck(Fault.UNREACHABLE, isUnreachable() && isRedundant);
-    // Both endpoints of a cut link compute the same list, and only the last one stops.
-    List<String> endpointIds = listCutEndpoints(latestRegistry);
+    // Both endpoints of a failed link compute the same list, and only the last one stops.
+    List<String> endpointIds = listFailedLinkEndpoints(latestRegistry);
     countCheck(
-        Fault.PARTIAL_CUT,
+        Fault.PARTIAL_NETWORK_PARTITION,
         !endpointIds.isEmpty() && endpointIds.getLast().equals(context.nodeId()));
     countCheck(Fault.REQUESTS_STALLED, areRequestsStalled);
     countCheck(Fault.DISK_FULL, isFull && canPeersTakeOver(registry));
@@ -142,7 +142,7 @@ final class BrokerHealth {
             fault ->
                 failedCheckCounts.getOrDefault(fault, 0)
                     >= fault.checkCount + (fault == Fault.CONTROLLER_MOVED ? restartDelay : 0))
-        .filter(fault -> fault != Fault.PARTIAL_CUT || !isOnlyInSyncReplica)
+        .filter(fault -> fault != Fault.PARTIAL_NETWORK_PARTITION || !isOnlyInSyncReplica)
         .findFirst();
   }
 
@@ -173,7 +173,7 @@ final class BrokerHealth {
 
   /**
    * Listens on {@code kafka.port} in place of the stopped broker until the peers can connect. A
-   * partial cut prolongs the wait only while all other nodes run Kafka.
+   * partial network partition prolongs the wait only while all other nodes run Kafka.
    */
   void waitUntilReachable(KafkaRegistry.Broker self, Supplier<@Nullable KafkaRegistry> registry)
       throws IOException, InterruptedException {
@@ -187,13 +187,15 @@ final class BrokerHealth {
               Short.MAX_VALUE)
           .configureBlocking(false);
       for (int checkCount = 1;
-          isUnreachable() || listCutEndpoints(registry.get()).contains(context.nodeId());
+          isUnreachable() || listFailedLinkEndpoints(registry.get()).contains(context.nodeId());
           checkCount++) {
         if (registry.get() instanceof KafkaRegistry latest && !latest.brokers().contains(self)) {
           // The other nodes can probe only a registered address.
           return;
         }
-        logWait(checkCount, (isUnreachable() ? Fault.UNREACHABLE : Fault.PARTIAL_CUT).description);
+        logWait(
+            checkCount,
+            (isUnreachable() ? Fault.UNREACHABLE : Fault.PARTIAL_NETWORK_PARTITION).description);
         Thread.sleep(checkInterval);
         for (var connection = listener.accept();
             connection != null;
@@ -232,13 +234,13 @@ final class BrokerHealth {
   }
 
   /** Returns no node if the cluster needs this one. */
-  private List<String> listCutEndpoints(@Nullable KafkaRegistry registry) {
+  private List<String> listFailedLinkEndpoints(@Nullable KafkaRegistry registry) {
     if (registry == null || !isRedundant(registry)) {
       return List.of();
     }
     Map<String, KafkaPeers.Status> statuses = new HashMap<>(peers.getRecentStatuses());
     statuses.put(context.nodeId(), getStatus(true));
-    return NetworkCuts.listCommonEndpoints(registry, statuses);
+    return NetworkPartitions.listCommonEndpoints(registry, statuses);
   }
 
   private static void logWait(int checkCount, String cause) {

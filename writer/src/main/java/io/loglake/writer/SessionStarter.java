@@ -182,6 +182,7 @@ final class SessionStarter {
       PartitionTask task, OffsetSpec specification, IsolationLevel isolation) {
     return context
         .topics()
+        .getOffsets()
         .listOffsets(
             topicName, List.of(task.share.partition()), specification, isolation, OFFSET_TIMEOUT)
         .values()

@@ -193,7 +193,7 @@ final class TableCoordinator {
       TableSnapshot table, SourceTopics.Topic topic, @Nullable Assignment assignment) {
     List<List<String>> writerIds = assignment == null ? List.of() : assignment.listWriterIds();
     Map<Integer, Long> endOffsets =
-        context.topics().listOffsets(topic, OffsetSpec.latest(), OFFSET_TIMEOUT);
+        context.topics().getOffsets().listOffsets(topic, OffsetSpec.latest(), OFFSET_TIMEOUT);
     Set<Integer> stoppedPartitions = StoppedPartition.findAll(context.catalog(), table).keySet();
     Map<String, StallReport> stallReports =
         StallReport.findAll(context.catalog(), table.getDefinition().tableId());

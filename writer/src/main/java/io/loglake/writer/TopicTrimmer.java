@@ -150,6 +150,7 @@ final class TopicTrimmer {
     }
     context
         .topics()
+        .getOffsets()
         .listOffsets(
             topic.name(), List.copyOf(offsets.keySet()), OffsetSpec.earliest(), OFFSET_TIMEOUT)
         .forEach((partition, startOffset) -> offsets.remove(partition, startOffset));

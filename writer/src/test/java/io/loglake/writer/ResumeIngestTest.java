@@ -386,6 +386,7 @@ class ResumeIngestTest {
   private static long getLogStart(String name) {
     return cluster
         .topics
+        .getOffsets()
         .listOffsets(name, List.of(0), OffsetSpec.earliest(), Duration.ofMinutes(1))
         .get(0);
   }
@@ -467,6 +468,7 @@ class ResumeIngestTest {
           () ->
               cluster
                       .topics
+                      .getOffsets()
                       .listOffsets(name, List.of(0), OffsetSpec.latest(), Duration.ofMinutes(1))
                       .getOrDefault(0, 0L)
                   > offset + 1);

@@ -134,8 +134,11 @@ class SourceTopicsTest {
       roundCount.set(0);
       waitUntil("two rounds of trimming", () -> roundCount.get() >= 2);
       assertThat(
-              clone.topics.listOffsets(
-                  waitForTopic("cloned"), OffsetSpec.earliest(), Duration.ofSeconds(30)))
+              clone
+                  .topics
+                  .getOffsets()
+                  .listOffsets(
+                      waitForTopic("cloned"), OffsetSpec.earliest(), Duration.ofSeconds(30)))
           .containsEntry(0, 0L);
     }
   }

@@ -397,7 +397,8 @@ class StartOffsetTest {
     SourceTopics.Topic topic = cluster.topics.findTopic("answering").orElseThrow();
 
     try (SourceTopics topics = createTopicsWithDeposedLeader("answering", -1, Integer.MAX_VALUE)) {
-      assertThat(topics.listCurrentEndOffsets(topic, Map.of(), Duration.ofMillis(100))).isEmpty();
+      assertThat(topics.getOffsets().listCurrentEndOffsets(topic, Map.of(), Duration.ofMillis(100)))
+          .isEmpty();
     }
   }
 

@@ -364,6 +364,7 @@ class WriterTest {
         () ->
             cluster
                     .topics
+                    .getOffsets()
                     .listOffsets(topic, OffsetSpec.forTimestamp(0), Duration.ofSeconds(5))
                     .getOrDefault(0, 0L)
                 != 0);
@@ -640,6 +641,7 @@ class WriterTest {
   private static long getLogStart(String topicName) {
     return cluster
         .topics
+        .getOffsets()
         .listOffsets(
             cluster.topics.findTopic(topicName).orElseThrow(),
             OffsetSpec.earliest(),

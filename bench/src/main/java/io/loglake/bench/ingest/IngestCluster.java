@@ -106,6 +106,7 @@ final class IngestCluster implements AutoCloseable {
                     .map(
                         topic ->
                             topics
+                                .getOffsets()
                                 .listOffsets(topic, OffsetSpec.latest(), Duration.ofSeconds(5))
                                 .size())
                     .orElse(0)

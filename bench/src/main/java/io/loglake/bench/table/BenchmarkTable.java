@@ -147,7 +147,10 @@ public final class BenchmarkTable implements AutoCloseable {
         "offset listing",
         () -> {
           Map<Integer, Long> offsets =
-              new TreeMap<>(topics.listOffsets(topic, OffsetSpec.latest(), Duration.ofSeconds(15)));
+              new TreeMap<>(
+                  topics
+                      .getOffsets()
+                      .listOffsets(topic, OffsetSpec.latest(), Duration.ofSeconds(15)));
           if (offsets.size() < topic.partitionCount()) {
             throw new LogLakeException(ErrorCode.UNAVAILABLE, "A Kafka partition has no leader");
           }

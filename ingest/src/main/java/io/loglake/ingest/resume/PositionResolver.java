@@ -66,8 +66,9 @@ public final class PositionResolver implements AutoCloseable {
     this.store = store;
     this.table = table;
     this.reusedRanges = reusedRanges;
-    startOffsets = topics.listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
-    endOffsets = topics.listUncommittedOffsets(topic, OffsetSpec.latest(), OFFSET_TIMEOUT);
+    startOffsets = topics.getOffsets().listOffsets(topic, OffsetSpec.earliest(), OFFSET_TIMEOUT);
+    endOffsets =
+        topics.getOffsets().listUncommittedOffsets(topic, OffsetSpec.latest(), OFFSET_TIMEOUT);
     reader = topics.openReader(topic, FETCH_TIMEOUT);
   }
 

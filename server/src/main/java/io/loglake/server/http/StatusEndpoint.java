@@ -286,10 +286,12 @@ public final class StatusEndpoint {
                     .filter(
                         boundMillis -> {
                           Map<Integer, Long> firstOffsets =
-                              topics.listUncommittedOffsets(
-                                  topic,
-                                  OffsetSpec.forTimestamp(nowMillis - boundMillis),
-                                  KAFKA_TIMEOUT);
+                              topics
+                                  .getOffsets()
+                                  .listUncommittedOffsets(
+                                      topic,
+                                      OffsetSpec.forTimestamp(nowMillis - boundMillis),
+                                      KAFKA_TIMEOUT);
                           return lagging.stream()
                               .allMatch(
                                   partition -> {

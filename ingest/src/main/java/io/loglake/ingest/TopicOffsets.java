@@ -1,0 +1,160 @@
+package io.loglake.ingest;
+
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.SourcePosition;
+import io.loglake.ingest.SourceTopics.Topic;
+import io.loglake.ingest.fetch.LeaderEpochs;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/** Reads the start and end offsets of partitions from their leaders. Thread-safe. */
+public final class TopicOffsets {
+  private static final int DEPOSED_LEADER_TIMEOUT_FACTOR = 3;
+  private static final Duration DEPOSED_LEADER_RETRY_DELAY = Duration.ofMillis(500);
+
+  private final SourceTopics topics;
+
+  TopicOffsets(SourceTopics topics) {
+    this.topics = topics;
+  }
+
+  /**
+   * Returns an offset of each partition whose leader answers within {@code timeout}. The latest
+   * offset is the last stable offset, which excludes open transactions.
+   */
+  public Map<Integer, Long> listOffsets(Topic topic, OffsetSpec specification, Duration timeout) {
+    return listOffsets(
+        topic.name(),
+        IntStream.range(0, topic.partitionCount()).boxed().toList(),
+        specification,
+        timeout);
+  }
+
+  public Map<Integer, Long> listOffsets(
+      String topicName, List<Integer> partitions, OffsetSpec specification, Duration timeout) {
+    return listOffsets(
+        topicName, partitions, specification, IsolationLevel.READ_COMMITTED, timeout);
+  }
+
+  public Map<Integer, Long> listOffsets(
+      String topicName,
+      List<Integer> partitions,
+      OffsetSpec specification,
+      IsolationLevel isolation,
+      Duration timeout) {
+    return extractOffsets(requestOffsets(topicName, partitions, specification, isolation, timeout));
+  }
+
+  /**
+   * Like {@link #listUncommittedOffsets} for the latest offsets, but asks again while a leader's
+   * epoch is older than that in {@code positions} or in any broker's metadata. After {@link
+   * #DEPOSED_LEADER_TIMEOUT_FACTOR} times {@code timeout}, it omits the partition if a broker has
+   * the newer epoch. Otherwise the cluster was rolled back, and the offset is right.
+   */
+  public Map<Integer, Long> listCurrentEndOffsets(
+      Topic topic, Map<Integer, SourcePosition> positions, Duration timeout) {
+    long deadlineNanos =
+        System.nanoTime() + timeout.multipliedBy(DEPOSED_LEADER_TIMEOUT_FACTOR).toNanos();
+    Map<Integer, Integer> minEpochs =
+        new HashMap<>(
+            LeaderEpochs.fetchHighestEpochs(
+                topics.createClientProperties(), topic.name(), topic.topicId()));
+    long missingDeadlineNanos = System.nanoTime() + timeout.toNanos();
+    Map<Integer, Integer> brokerEpochs = Map.copyOf(minEpochs);
+    // The broker that described the topic may not know of added partitions.
+    List<Integer> partitions =
+        IntStream.range(0, Math.max(topic.partitionCount(), minEpochs.size())).boxed().toList();
+    Maps.filterValues(positions, position -> position.topicId().equals(topic.topicId()))
+        .forEach(
+            (partition, position) -> minEpochs.merge(partition, position.leaderEpoch(), Math::max));
+    while (true) {
+      var responses =
+          requestOffsets(
+              topic.name(),
+              partitions,
+              OffsetSpec.latest(),
+              IsolationLevel.READ_UNCOMMITTED,
+              timeout);
+      // A request fails at once if the broker that was asked for the leaders lacks the topic.
+      boolean isComplete =
+          responses.size() == partitions.size() || System.nanoTime() - missingDeadlineNanos >= 0;
+      if ((isComplete && omitOutdatedResponses(responses, minEpochs).size() == responses.size())
+          || System.nanoTime() - deadlineNanos >= 0) {
+        return extractOffsets(omitOutdatedResponses(responses, brokerEpochs));
+      }
+      Uninterruptibles.sleepUninterruptibly(DEPOSED_LEADER_RETRY_DELAY);
+    }
+  }
+
+  /** Like {@link #listOffsets(Topic, OffsetSpec, Duration)}, but includes open transactions. */
+  public Map<Integer, Long> listUncommittedOffsets(
+      Topic topic, OffsetSpec specification, Duration timeout) {
+    return listOffsets(
+        topic.name(),
+        IntStream.range(0, topic.partitionCount()).boxed().toList(),
+        specification,
+        IsolationLevel.READ_UNCOMMITTED,
+        timeout);
+  }
+
+  private static Map<Integer, ListOffsetsResultInfo> omitOutdatedResponses(
+      Map<Integer, ListOffsetsResultInfo> responses, Map<Integer, Integer> minEpochs) {
+    return Maps.filterEntries(
+        responses,
+        response ->
+            response.getValue().leaderEpoch().orElse(Integer.MAX_VALUE)
+                >= minEpochs.getOrDefault(response.getKey(), -1));
+  }
+
+  private static Map<Integer, Long> extractOffsets(Map<Integer, ListOffsetsResultInfo> responses) {
+    return new HashMap<>(Maps.transformValues(responses, ListOffsetsResultInfo::offset));
+  }
+
+  private Map<Integer, ListOffsetsResultInfo> requestOffsets(
+      String topicName,
+      List<Integer> partitions,
+      OffsetSpec specification,
+      IsolationLevel isolation,
+      Duration timeout) {
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    partitions.forEach(
+        partition -> request.put(new TopicPartition(topicName, partition), specification));
+    Map<Integer, ListOffsetsResultInfo> offsets = new HashMap<>();
+    for (int timeoutMillis : SourceTopics.splitTimeout(timeout.toMillis())) {
+      if (request.isEmpty()) {
+        break;
+      }
+      var result =
+          topics
+              .getAdmin()
+              .listOffsets(
+                  Map.copyOf(request), new ListOffsetsOptions(isolation).timeoutMs(timeoutMillis));
+      for (TopicPartition partition : List.copyOf(request.keySet())) {
+        try {
+          offsets.put(partition.partition(), topics.awaitResult(result.partitionResult(partition)));
+        } catch (LogLakeException exception) {
+          if (exception.getCause() instanceof TimeoutException) {
+            continue;
+          }
+          if (exception.getErrorCode() != ErrorCode.UNAVAILABLE) {
+            throw exception;
+          }
+        }
+        request.remove(partition);
+      }
+    }
+    return offsets;
+  }
+}
