@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /** Waits for and combines futures. */
 public final class Futures {
@@ -30,6 +32,23 @@ public final class Futures {
   public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /**
+   * Starts {@code operation} on {@code executor}. Canceling the result cancels the operation's
+   * future, or prevents its start.
+   */
+  public static <T> CompletableFuture<T> startCancelable(
+      Supplier<CompletableFuture<T>> operation, Executor executor) {
+    CompletableFuture<CompletableFuture<T>> started = new CompletableFuture<>();
+    CompletableFuture<T> result = started.thenCompose(future -> future);
+    var _ =
+        result.whenComplete(
+            (_, _) -> {
+              var _ = started.thenAccept(future -> future.cancel(false));
+            });
+    var _ = started.completeAsync(() -> result.isDone() ? result : operation.get(), executor);
+    return result;
   }
 
   /** Waits for {@code future} and throws its failure as a {@link LogLakeException}. */

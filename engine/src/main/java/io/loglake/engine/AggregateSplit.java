@@ -45,7 +45,7 @@ public final class AggregateSplit {
   }
 
   /**
-   * Returns the plan for one shard. With DISTINCT calls it may read the aggregation's input several
+   * Returns the plan for one shard. With DISTINCT calls it may read a repeatable scan several
    * times.
    */
   public PlanNode getPartial() {
@@ -62,7 +62,10 @@ public final class AggregateSplit {
     return new Aggregate(partialRows, getGroupColumns(), combineCalls);
   }
 
-  /** Computes the aggregation's output from the output of one last combine step. */
+  /**
+   * Computes the aggregation's output from the output of one last combine step. If a call has
+   * states, the finishing step regroups, and accepts partial rows too.
+   */
   public PlanNode createFinish(PlanNode combinedRows) {
     return projection.apply(regrouping.apply(combinedRows));
   }

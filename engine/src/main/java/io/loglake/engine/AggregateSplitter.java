@@ -16,6 +16,7 @@ import io.loglake.engine.plan.PlanNode.Aggregate;
 import io.loglake.engine.plan.PlanNode.Filter;
 import io.loglake.engine.plan.PlanNode.Project;
 import io.loglake.engine.plan.PlanNode.UnionAll;
+import io.loglake.engine.plan.SemiJoins;
 import io.loglake.engine.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -308,7 +309,7 @@ public final class AggregateSplitter {
     if (branches.size() == 1) {
       return branches.getFirst();
     }
-    return PlanNode.isRepeatableScan(aggregate.input())
+    return SemiJoins.isScanWithCohorts(aggregate.input())
         ? new UnionAll(branches)
         : createReplicatedPartial(branches.size());
   }

@@ -55,15 +55,41 @@ public final class BatchCodec {
   private BatchCodec() {}
 
   public static byte[] encode(List<Batch> batches) {
+    ByteWriter writer = createWriter(batches.size());
+    batches.forEach(batch -> writeBatch(writer, batch));
+    return writer.toByteArray();
+  }
+
+  /**
+   * Like {@link #encode}, but returns null instead of more than {@code maxBytes}. For batches that
+   * exceed that size in memory, it stops after the first one if their encoding would exceed it at
+   * the same ratio.
+   */
+  public static byte @Nullable [] tryEncode(List<Batch> batches, int maxBytes) {
+    long memoryBytes = batches.stream().mapToLong(Batch::getSizeBytes).sum();
+    ByteWriter writer = createWriter(batches.size());
+    for (int index = 0; index < batches.size(); index++) {
+      if (index == 1
+          && memoryBytes > maxBytes
+          && memoryBytes * writer.getSizeBytes() > maxBytes * batches.getFirst().getSizeBytes()) {
+        return null;
+      }
+      writeBatch(writer, batches.get(index));
+    }
+    return writer.getSizeBytes() <= maxBytes ? writer.toByteArray() : null;
+  }
+
+  private static ByteWriter createWriter(int batchCount) {
     ByteWriter writer = new ByteWriter();
     writer.writeByte(FORMAT_VERSION);
-    writer.writeVarLong(batches.size());
-    for (Batch batch : batches) {
-      writer.writeVarLong(batch.rowCount());
-      writer.writeVarLong(batch.columns().size());
-      batch.columns().forEach(column -> writeVector(writer, column, batch.rowCount()));
-    }
-    return writer.toByteArray();
+    writer.writeVarLong(batchCount);
+    return writer;
+  }
+
+  private static void writeBatch(ByteWriter writer, Batch batch) {
+    writer.writeVarLong(batch.rowCount());
+    writer.writeVarLong(batch.columns().size());
+    batch.columns().forEach(column -> writeVector(writer, column, batch.rowCount()));
   }
 
   /** Decodes the remaining bytes of {@code buffer}. The batches do not refer to it. */

@@ -24,6 +24,7 @@ public interface PlanExecutor {
    */
   record Request(
       String queryId,
+      int sessionId,
       PlanNode plan,
       List<List<Batch>> inputs,
       long snapshotId,

@@ -37,6 +37,22 @@ public interface QueryContext {
 
   void addCount(Counter counter, long amount);
 
+  /**
+   * Returns whether the session's scans cost far more than most, so that they must not displace the
+   * cached blocks of others.
+   */
+  default boolean isCostly() {
+    return false;
+  }
+
+  /** Notes CPU time that the calling thread has spent on an index that other queries also read. */
+  default void recordIndexBuild(long cpuNanos) {}
+
+  /** Returns an object that the contexts of all threads of one task share. */
+  default Object getTaskIdentity() {
+    return this;
+  }
+
   /** Waits for I/O and lets another task use this task's core in the meantime. */
   <T> T await(CompletableFuture<T> future);
 
@@ -47,10 +63,48 @@ public interface QueryContext {
     FILES_SCANNED,
     FILES_PRUNED,
     BUCKETS_PRUNED,
+    PAGES_PRUNED,
+    BYTES_PRUNED,
     CACHE_HITS,
     CACHE_MISSES,
     REMOTE_BYTES,
     EXCHANGE_BYTES,
-    TASK_RETRIES
+    TASK_RETRIES,
+    /** If not 0, a task returns upper bounds of a count, and must add this to that of any group. */
+    OMITTED_COUNT,
+    PATH_FUNNEL("funnel kernel"),
+    PATH_FUNNEL_ROWS("funnel row by row"),
+    PATH_FUNNEL_STATES("funnel events sent to a merge"),
+    PATH_AGGREGATE("aggregate kernel"),
+    PATH_GROUP_BOUNDS("bounds of the largest groups for a second scan"),
+    PATH_COHORT("subquery as a filter on the bucket key"),
+    PATH_VALUE_INDEX("equality through a value index"),
+    PATH_TOKEN_INDEX("LIKE through a token index"),
+    PATH_FILE_SEARCH("equality searched in uncached files"),
+
+    PATH_TIME_RANKS("time range through the ranks of rows"),
+    PATH_DECODED_FILTER("condition on decoded rows"),
+    PATH_LATEST_ROWS("search for the time of the last row"),
+    PATH_ROWS("rows for the generic engine"),
+    DECLINED_FUNCTION("no kernel for an aggregate function or its arguments"),
+    DECLINED_GROUPS("no kernel for the GROUP BY expressions"),
+    DECLINED_OVERFLOW("a kernel stopped at an integer overflow"),
+    DECLINED_DATA_ERROR("a kernel stopped at an error in an expression"),
+    DECLINED_MEMORY("a kernel stopped at the memory limit");
+
+    private final @Nullable String pathDescription;
+
+    Counter() {
+      this(null);
+    }
+
+    Counter(@Nullable String pathDescription) {
+      this.pathDescription = pathDescription;
+    }
+
+    /** Returns the scan path that this counts, or the reason for leaving one; otherwise null. */
+    public @Nullable String getPathDescription() {
+      return pathDescription;
+    }
   }
 }

@@ -34,9 +34,18 @@ final class ExplainReport {
             .formatted(
                 runner.getCount(Counter.ROWS_SCANNED), runner.getCount(Counter.FILES_SCANNED)));
     lines.add(
-        "Pruned: buckets=%d files=%d"
+        "Pruned: buckets=%d files=%d pages=%d bytes=%d"
             .formatted(
-                runner.getCount(Counter.BUCKETS_PRUNED), runner.getCount(Counter.FILES_PRUNED)));
+                runner.getCount(Counter.BUCKETS_PRUNED),
+                runner.getCount(Counter.FILES_PRUNED),
+                runner.getCount(Counter.PAGES_PRUNED),
+                runner.getCount(Counter.BYTES_PRUNED)));
+    for (Counter counter : Counter.values()) {
+      if (counter.getPathDescription() != null && runner.getCount(counter) > 0) {
+        lines.add(
+            "Path: %s: scans=%d".formatted(counter.getPathDescription(), runner.getCount(counter)));
+      }
+    }
     lines.add(
         "Cache: hits=%d misses=%d remote_bytes=%d"
             .formatted(

@@ -265,6 +265,13 @@ public final class AggregateRegistry {
             .contains(call.function());
   }
 
+  /**
+   * Returns whether {@code count(DISTINCT x)} of {@code type} needs no hash table of all values.
+   */
+  public static boolean hasPartitionedDistinctCount(DataType type) {
+    return type.isLongBacked() || type.equals(VARCHAR);
+  }
+
   /** Returns the input columns that the accumulator of {@code call} receives. */
   public static List<Integer> listInputColumns(AggregateCall call) {
     return isOrderSensitive(call)
@@ -279,7 +286,14 @@ public final class AggregateRegistry {
   public static Accumulator createAccumulator(
       AggregateCall call, List<DataType> inputTypes, boolean isGrouped, MemoryAccount memory) {
     List<DataType> types = listInputColumns(call).stream().map(inputTypes::get).toList();
-
+    if (call.distinct()
+        && call.function().equals("count")
+        && types.size() == 1
+        && hasPartitionedDistinctCount(types.getFirst())) {
+      return types.getFirst().isLongBacked()
+          ? new DistinctLongCount(memory)
+          : new DistinctTextCount(memory);
+    }
     Accumulator accumulator =
         createFunction(
             call,

@@ -14,6 +14,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.value.Numbers;
 import java.time.DateTimeException;
 import java.util.Arrays;
@@ -87,6 +88,14 @@ public final class NodeFactory {
 
   private static ExpressionNode createCallNode(Call call, boolean usesDictionaries) {
     List<Expression> arguments = call.arguments();
+    if (call.function().equals(Expressions.LOOKUP_FUNCTION)) {
+      return new LookupNode(
+          call,
+          arguments.stream()
+              .limit(arguments.size() / 2)
+              .map(key -> createNode(key, usesDictionaries))
+              .toList());
+    }
     boolean isMembershipTest = call.function().equals("in");
     if (isMembershipTest && !arguments.stream().skip(1).allMatch(Literal.class::isInstance)) {
       return createNode(

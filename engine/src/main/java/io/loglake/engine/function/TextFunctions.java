@@ -13,6 +13,7 @@ import io.loglake.engine.ValueText;
 import io.loglake.engine.function.ScalarRegistry.Typing;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.plan.Expression.Literal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -128,9 +129,7 @@ final class TextFunctions {
     registry.addRows(
         "translate(text, text, text) text",
         row -> translateText(row.getText(0), row.getText(1), row.getText(2)));
-    registry.addRows(
-        "split_part(text, text, integer) text",
-        row -> extractPart(row.getText(0), row.getText(1), row.getInt(2)));
+    registry.add("split_part(text, text, integer) text", TextFunctions::createSplitKernel);
     registry.add(
         "string_to_array(text, text, text?) text[]",
         call -> Kernels.mapRows(call, true, TextFunctions::splitToArray));
@@ -325,6 +324,52 @@ final class TextFunctions {
   private static List<String> splitCodePoints(String text) {
     BatchTooLargeException.checkElementCount(text.length());
     return text.codePoints().mapToObj(Character::toString).toList();
+  }
+
+  /**
+   * With a constant delimiter and field number, it searches the UTF-8 bytes without decoding them.
+   */
+  private static Kernel createSplitKernel(Call call) {
+    if (call.arguments().get(1) instanceof Literal(String delimiter, _)
+        && !delimiter.isEmpty()
+        && call.arguments().get(2) instanceof Literal(Long fieldNumber, _)
+        && fieldNumber > 0) {
+      byte[] needle = delimiter.getBytes(StandardCharsets.UTF_8);
+      return (arguments, _) ->
+          extractParts(Kernels.flattenText(arguments.getFirst()), needle, fieldNumber);
+    }
+    return Kernels.mapRows(
+        call, false, row -> extractPart(row.getText(0), row.getText(1), row.getInt(2)));
+  }
+
+  private static BytesVector extractParts(BytesVector input, byte[] delimiter, long fieldNumber) {
+    byte[] bytes = input.bytes();
+    int inputEnd = input.offsets()[input.size()];
+    int[] starts = new int[input.size()];
+    int[] offsets = new int[input.size() + 1];
+    // A search runs past the end of a value, so that it uses whole vectors and serves later values
+    // too.
+    int match = -1;
+    for (int row = 0; row < input.size(); row++) {
+      int valueEnd = input.offsets()[row + 1];
+      int start = input.offsets()[row];
+      int end = start;
+      for (long field = 1; field <= fieldNumber && start <= valueEnd; field++) {
+        if (match < start) {
+          match = ByteSearch.indexOf(bytes, start, inputEnd, delimiter);
+          match = match < 0 ? inputEnd : match;
+        }
+        end = match + delimiter.length <= valueEnd ? match : valueEnd;
+        start = field < fieldNumber ? end + delimiter.length : start;
+      }
+      starts[row] = Math.min(start, end);
+      offsets[row + 1] = offsets[row] + end - starts[row];
+    }
+    byte[] parts = new byte[offsets[input.size()]];
+    for (int row = 0; row < input.size(); row++) {
+      System.arraycopy(bytes, starts[row], parts, offsets[row], offsets[row + 1] - offsets[row]);
+    }
+    return new BytesVector(parts, offsets, input.nulls(), input.size());
   }
 
   private static String extractPart(String text, String delimiter, int fieldNumber) {

@@ -3,6 +3,7 @@ package io.loglake.engine.hash;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.engine.memory.MemoryAccount;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Assigns dense ids, in order of first appearance, to byte strings and to NULL. */
 final class BytesTable extends SlotArray {
@@ -54,22 +55,49 @@ final class BytesTable extends SlotArray {
     return new BytesVector(bytes, offsets, nulls, ids.length);
   }
 
-  /** Writes the id of each value; an absent value is inserted, or else gets -1. */
-  void findIds(BytesVector vector, int count, boolean insertsAbsent, long[] ids) {
+  /**
+   * Writes the id of each value; an absent value is inserted, or else gets -1.
+   *
+   * @param positions if present, the position in {@code vector} of each row, negative for NULL
+   */
+  void findIds(
+      BytesVector vector,
+      int @Nullable [] positions,
+      int count,
+      boolean insertsAbsent,
+      long[] ids) {
     for (int start = 0; start < count; start += PREFETCH_ROW_COUNT) {
       int end = Math.min(count, start + PREFETCH_ROW_COUNT);
       for (int row = start; row < end; row++) {
-        ids[row] = hashEntry(vector, row);
+        int position = positions == null ? row : positions[row];
+        ids[row] = position < 0 ? 0 : hashEntry(vector, position);
       }
       if (isLarge()) {
         prefetchSlots(ids, start, end);
+        prefetchEntries(ids, start, end);
       }
       for (int row = start; row < end; row++) {
+        int position = positions == null ? row : positions[row];
         ids[row] =
-            vector.isNull(row)
+            position < 0 || vector.isNull(position)
                 ? findNullId(insertsAbsent)
-                : findId(vector, row, ids[row], insertsAbsent);
+                : findId(vector, position, ids[row], insertsAbsent);
       }
+    }
+  }
+
+  /** Loads the entry in the first slot of each hash if the hashes match, and otherwise entry 0. */
+  private void prefetchEntries(long[] hashes, int start, int end) {
+    long checksum = 0;
+    for (int row = start; row < end; row++) {
+      long slot = slots[(int) (hashes[row] >>> shift)];
+      int matchMask = (int) ((((slot ^ hashes[row]) >>> 32) - 1) >> 63);
+      int location = LOCATION_WIDTH * (Math.max(0, (int) slot - 1) & matchMask);
+      byte[] page = pages[locations[location]];
+      checksum += locations[location + 1] < page.length ? page[locations[location + 1]] : 0;
+    }
+    if (checksum == 1) {
+      prefetchChecksum++;
     }
   }
 

@@ -13,6 +13,14 @@ public final class DictionaryCache {
   private int @Nullable [] slots;
   private long rowCount;
 
+  /**
+   * Returns whether only the last batch, of {@code batchRowCount} rows, has used the most recent
+   * dictionary.
+   */
+  boolean isFirstUse(int batchRowCount) {
+    return rowCount == batchRowCount;
+  }
+
   /** Returns the index of a dictionary code in the array of {@link #findSlots}. */
   public static int toSlot(int code) {
     return (code + 1) & ~(code >> 31);

@@ -22,9 +22,11 @@ import java.util.List;
 public final class Hashes {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final long SECOND_MULTIPLIER = 0xD6E8FEB86659FD93L;
   private static final long NULL_HASH = 0x5BD1E9955BD1E995L;
+
+  private static final int CACHED_HASH_COUNT = 512;
 
   private Hashes() {}
 
@@ -96,10 +98,28 @@ public final class Hashes {
                 hashes[position]
                     + (codes[position] < 0 ? NULL_HASH : entryHashes[codes[position]]));
       }
+    } else if (vector instanceof DictionaryVector encoded && hashes.length > CACHED_HASH_COUNT) {
+      combineCachedHashes(encoded, hashes);
     } else {
       for (int position = 0; position < hashes.length; position++) {
         hashes[position] = mix(hashes[position] + hashValue(vector, position));
       }
+    }
+  }
+
+  /** The rows of a batch often use few entries of a large dictionary. */
+  private static void combineCachedHashes(DictionaryVector vector, long[] hashes) {
+    int[] cachedCodes = new int[CACHED_HASH_COUNT];
+    long[] cachedHashes = new long[CACHED_HASH_COUNT];
+    Arrays.fill(cachedCodes, Integer.MIN_VALUE);
+    for (int position = 0; position < hashes.length; position++) {
+      int code = vector.codes()[position];
+      int slot = code & (CACHED_HASH_COUNT - 1);
+      if (cachedCodes[slot] != code) {
+        cachedCodes[slot] = code;
+        cachedHashes[slot] = hashValue(vector, position);
+      }
+      hashes[position] = mix(hashes[position] + cachedHashes[slot]);
     }
   }
 }

@@ -31,7 +31,7 @@ final class TextKeyCodec implements KeyCodec {
       if (vector instanceof DictionaryVector encoded) {
         encodeDictionary(encoded, count, buffer, cache, insertsAbsent);
       } else {
-        table.findIds((BytesVector) vector, count, insertsAbsent, buffer);
+        table.findIds((BytesVector) vector, null, count, insertsAbsent, buffer);
       }
       return buffer;
     };
@@ -46,6 +46,12 @@ final class TextKeyCodec implements KeyCodec {
     int[] codes = vector.codes();
     BytesVector dictionary = vector.dictionary();
     int[] cachedIds = cache.findSlots(dictionary, count);
+    if (table.isLarge()
+        && (cachedIds == null || (cache.isFirstUse(count) && 2 * dictionary.size() > count))) {
+      // Few rows would hit the cache, and a batch overlaps its misses in the table.
+      table.findIds(dictionary, codes, count, insertsAbsent, buffer);
+      return;
+    }
     for (int row = 0; row < count; row++) {
       int code = codes[row];
       int slot = DictionaryCache.toSlot(code);

@@ -1,5 +1,6 @@
 package io.loglake.engine.memory;
 
+import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
@@ -22,7 +23,26 @@ public final class Batches {
   private static final long MAX_BATCH_BYTES = 16 << 20;
   private static final ColumnVector PLACEHOLDER = new ObjectVector(new Object[0], 0);
 
+  private static final int MAX_DICTIONARY_SIZE = 1 << 16;
+
   private Batches() {}
+
+  /**
+   * Makes a small text column its own dictionary, so that gathering copies a code instead of the
+   * bytes.
+   */
+  public static ColumnVector encodeSmallText(
+      ColumnVector column, DataType type, MemoryAccount memory) {
+    if (!type.equals(DataType.VARCHAR)
+        || !(column instanceof BytesVector text)
+        || text.size() > MAX_DICTIONARY_SIZE) {
+      return column;
+    }
+    int[] codes = memory.grow(new int[0], text.size());
+    Arrays.setAll(codes, row -> text.isNull(row) ? -1 : row);
+    return new DictionaryVector(
+        codes, new BytesVector(text.bytes(), text.offsets(), null, text.size()), text.size());
+  }
 
   public static int[] createRange(int start, int count) {
     int[] positions = new int[count];

@@ -3,9 +3,6 @@ package io.loglake.engine.operator;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
-import io.loglake.core.vector.BytesVector;
-import io.loglake.core.vector.ColumnVector;
-import io.loglake.core.vector.DictionaryVector;
 import io.loglake.engine.hash.GroupIndex;
 import io.loglake.engine.hash.GroupTable;
 import io.loglake.engine.memory.Batches;
@@ -18,7 +15,7 @@ import java.util.stream.IntStream;
 
 /** The rows of a join's right side, indexed by key. Immutable, so several threads may probe it. */
 public final class JoinTable {
-  private static final int MAX_DICTIONARY_SIZE = 1 << 16;
+
   final Batch rows;
   final GroupTable keys;
 
@@ -60,24 +57,10 @@ public final class JoinTable {
             IntStream.range(0, types.size())
                 .mapToObj(
                     column ->
-                        types.get(column).equals(DataType.VARCHAR)
-                            ? encodeSmallText(allRows.getColumn(column), memory)
-                            : allRows.getColumn(column))
+                        Batches.encodeSmallText(
+                            allRows.getColumn(column), types.get(column), memory))
                 .toList(),
             allRows.rowCount());
     outputRowLimit = Batches.computeRowLimit(rows);
-  }
-
-  /**
-   * Makes a small text column its own dictionary, so that matches copy a code instead of the bytes.
-   */
-  private static ColumnVector encodeSmallText(ColumnVector column, MemoryAccount memory) {
-    if (!(column instanceof BytesVector text) || text.size() > MAX_DICTIONARY_SIZE) {
-      return column;
-    }
-    int[] codes = memory.grow(new int[0], text.size());
-    Arrays.setAll(codes, row -> text.isNull(row) ? -1 : row);
-    return new DictionaryVector(
-        codes, new BytesVector(text.bytes(), text.offsets(), null, text.size()), text.size());
   }
 }

@@ -238,6 +238,11 @@ final class MultiPassStream implements BatchStream {
     }
 
     @Override
+    public boolean isCostly() {
+      return context.isCostly();
+    }
+
+    @Override
     public long getOperatorMemoryShare() {
       return context.getOperatorMemoryShare();
     }

@@ -84,14 +84,21 @@ public final class OperatorFactory {
             : createProjectOver(filtered, project);
       }
       case PlanNode.Project project -> createProject(project.input(), null, project.expressions());
+      case PlanNode.Aggregate aggregate
+          when DistinctCountFusion.tryMatch(aggregate) instanceof DistinctCountFusion fusion ->
+          openAggregate(
+              fusion.total(),
+              aggregate.groupColumns(),
+              () ->
+                  openAggregate(
+                      fusion.perPass(),
+                      ((PlanNode.Aggregate) aggregate.input()).groupColumns(),
+                      () -> open(fusion.perPass().input())));
       case PlanNode.Aggregate aggregate ->
-          openInPasses(
+          openAggregate(
               aggregate,
-              List.of(
-                  new KeyedInput(
-                      () -> open(aggregate.input(), AggregateOperator.findInputColumns(aggregate)),
-                      aggregate.groupColumns())),
-              pass -> new AggregateOperator(pass.openInput(0), aggregate, pass));
+              aggregate.groupColumns(),
+              () -> open(aggregate.input(), AggregateOperator.findInputColumns(aggregate)));
       case PlanNode.Sort sort ->
           sort.keys().isEmpty()
               ? new LimitOperator(open(sort.input()), sort.offset(), sort.limit(), context)
@@ -135,6 +142,15 @@ public final class OperatorFactory {
       case PlanNode.Window window -> !window.partitionColumns().isEmpty();
       default -> false;
     };
+  }
+
+  /** If memory is scarce, aggregates one hash partition of {@code passColumns} at a time. */
+  private BatchStream openAggregate(
+      PlanNode.Aggregate aggregate, List<Integer> passColumns, Supplier<BatchStream> input) {
+    return openInPasses(
+        aggregate,
+        List.of(new KeyedInput(input, passColumns)),
+        pass -> new AggregateOperator(pass.openInput(0), aggregate, pass));
   }
 
   private BatchStream openInPasses(

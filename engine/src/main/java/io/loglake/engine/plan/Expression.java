@@ -41,12 +41,19 @@ public sealed interface Expression {
     public boolean equals(@Nullable Object other) {
       return other instanceof Literal literal
           && type.equals(literal.type)
-          && Objects.equals(encodeJson(), literal.encodeJson());
+          && Objects.equals(getComparableValue(), literal.getComparableValue());
     }
 
     @Override
     public int hashCode() {
-      return Objects.hash(encodeJson(), type);
+      return Objects.hash(getComparableValue(), type);
+    }
+
+    /** Byte arrays compare by identity, so they are compared as text. */
+    private @Nullable Object getComparableValue() {
+      return Objects.requireNonNullElse(type.elementType(), type).equals(DataType.BINARY)
+          ? encodeJson()
+          : value;
     }
   }
 

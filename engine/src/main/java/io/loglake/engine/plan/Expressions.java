@@ -5,6 +5,7 @@ import io.loglake.engine.function.ScalarRegistry;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
@@ -14,10 +15,41 @@ import org.jspecify.annotations.Nullable;
 
 /** Structural operations on expressions. */
 public final class Expressions {
+  /**
+   * An internal function. Its arguments are n keys, then n literal arrays with the distinct,
+   * non-NULL keys of some rows, then a literal array with a value for each row. It returns the
+   * value of the matching row, or NULL.
+   */
+  public static final String LOOKUP_FUNCTION = "lookup";
+
   private static final int MAX_ADDED_NODE_COUNT = 1000;
   private static final int MIN_NODE_LIMIT = 20_000;
 
   private Expressions() {}
+
+  /** Returns a call of {@link #LOOKUP_FUNCTION} with one key. */
+  public static Expression createLookup(
+      Expression key, List<?> keys, List<? extends @Nullable Object> values, DataType valueType) {
+    return createLookup(List.of(key), List.of(keys), values, valueType);
+  }
+
+  /**
+   * Returns a call of {@link #LOOKUP_FUNCTION}; {@code keyColumns} has a list for each of {@code
+   * keys}.
+   */
+  static Expression createLookup(
+      List<Expression> keys,
+      List<? extends List<?>> keyColumns,
+      List<? extends @Nullable Object> values,
+      DataType valueType) {
+    List<Expression> arguments = new ArrayList<>(keys);
+    for (int index = 0; index < keys.size(); index++) {
+      arguments.add(
+          new Literal(keyColumns.get(index), DataType.createArray(keys.get(index).type())));
+    }
+    arguments.add(new Literal(values, DataType.createArray(valueType)));
+    return new Call(LOOKUP_FUNCTION, arguments, valueType);
+  }
 
   /** Returns the indexes of the input columns that {@code expression} reads. */
   public static BitSet findColumns(Expression expression) {

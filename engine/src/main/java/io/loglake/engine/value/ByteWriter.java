@@ -70,6 +70,10 @@ public final class ByteWriter {
     size += width * count;
   }
 
+  public int getSizeBytes() {
+    return size;
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(bytes, size);
   }

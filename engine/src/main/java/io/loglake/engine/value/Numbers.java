@@ -6,10 +6,15 @@ import static io.loglake.engine.value.Timestamps.MILLISECOND_MICROS;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
+import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DoubleVector;
+import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.ObjectVector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Objects;
 import java.util.stream.LongStream;
 
 /** Range checks and PostgreSQL's rules for exact numbers. */
@@ -154,5 +159,21 @@ public final class Numbers {
         (droppedDigitCount < 0
             ? digits * POWERS_OF_TEN[-droppedDigitCount]
             : digits / POWERS_OF_TEN[droppedDigitCount]);
+  }
+
+  /**
+   * Returns the number at {@code row}, which is not NULL, as stored but at least 0. NaN, which
+   * sorts last, gives infinity.
+   */
+  public static double getUpperBound(ColumnVector numbers, int row) {
+    double value =
+        switch (numbers) {
+          case LongVector longs -> (double) longs.values()[row];
+          case DoubleVector doubles -> doubles.values()[row];
+          default ->
+              ((BigDecimal) Objects.requireNonNull(((ObjectVector) numbers).values()[row]))
+                  .doubleValue();
+        };
+    return Double.isNaN(value) ? Double.POSITIVE_INFINITY : Math.max(0, value);
   }
 }

@@ -253,13 +253,19 @@ public final class PlanBuilder {
     Relation.Aggregate pruned = new Relation.Aggregate(aggregate.input(), aggregate.keys(), calls);
     Fragment rows =
         buildFragment(aggregate.input(), ScalarExpressions.findColumns(pruned.getExpressions()));
-    List<AggregateFunction> functions =
-        calls.values().stream()
-            .map(
-                call ->
-                    call.guardOperands(
-                        operand -> EvaluationErrors.canFail(rows.translate(operand))))
-            .toList();
+    List<AggregateFunction> functions = new ArrayList<>();
+    Map<ColumnReference, Expression> results = new HashMap<>();
+    calls.forEach(
+        (column, call) ->
+            results.put(
+                column,
+                ConditionalAggregates.rewriteCall(
+                    call,
+                    part ->
+                        addCall(
+                            functions,
+                            part.guardOperands(
+                                operand -> EvaluationErrors.canFail(rows.translate(operand)))))));
     List<Expression> operands = new ArrayList<>(aggregate.keys());
     functions.forEach(function -> operands.addAll(function.getExpressions()));
     Layout input = createLayout(rows, operands, true);
@@ -272,9 +278,27 @@ public final class PlanBuilder {
                 columns.put(
                     key,
                     new ColumnReference(groupColumns.indexOf(input.getIndex(key)), key.type())));
-    addOutputs(columns, calls.keySet(), groupColumns.size());
+    results.forEach(
+        (column, result) ->
+            columns.put(
+                column,
+                Expressions.replaceColumns(
+                    result,
+                    call -> new ColumnReference(groupColumns.size() + call.index(), call.type()))));
     return new Fragment(
         new PlanNode.Aggregate(input.node(), groupColumns, input.createCalls(functions)), columns);
+  }
+
+  /**
+   * Returns a reference to {@code call}, which it appends unless {@code calls} has one with the
+   * same result.
+   */
+  private static Expression addCall(List<AggregateFunction> calls, AggregateFunction call) {
+    if (!calls.contains(call)
+        || call.getExpressions().stream().anyMatch(ScalarExpressions::isVolatile)) {
+      calls.add(call);
+    }
+    return new ColumnReference(calls.lastIndexOf(call), call.type());
   }
 
   private Fragment buildWindow(Relation.Window window, BitSet neededIds) {
