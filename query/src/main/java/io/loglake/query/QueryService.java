@@ -53,7 +53,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
       Setting.ofBytes(
           "query.max_memory",
           "0",
-"Heap memory that all tasks of a query may use on one node; larger intermediate results go to disk. 0: three quarters of the node's query memory.");
+          "Heap memory that all tasks of a query may use on one node; larger intermediate results go to disk. 0: three quarters of the node's query memory.");
   static final Setting<Integer> MAX_FAN_OUT =
       Setting.ofInteger(
           "query.max_fan_out",
@@ -89,7 +89,8 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
           .toList();
 
   private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
-  private static final double QUERY_HEAP_SHARE = 0.5; private static final double MIN_QUERY_HEAP_SHARE = 0.2;
+  private static final double QUERY_HEAP_SHARE = 0.5;
+  private static final double MIN_QUERY_HEAP_SHARE = 0.2;
 
   /** Queries and the cache together. The rest is for metadata, messages and garbage. */
   private static final double RESERVABLE_HEAP_SHARE = 0.8;
@@ -181,7 +182,10 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
   private void resizeMemoryPool() {
     memory.setCapacityBytes(
         (long)
-            Math.clamp(RESERVABLE_HEAP_SHARE * heapBytes - scans.getCacheHeapBytes(), MIN_QUERY_HEAP_SHARE * heapBytes, QUERY_HEAP_SHARE * heapBytes));
+            Math.clamp(
+                RESERVABLE_HEAP_SHARE * heapBytes - scans.getCacheHeapBytes(),
+                MIN_QUERY_HEAP_SHARE * heapBytes,
+                QUERY_HEAP_SHARE * heapBytes));
   }
 
   public static QueryService start(

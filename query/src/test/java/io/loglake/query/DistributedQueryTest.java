@@ -109,8 +109,8 @@ class DistributedQueryTest {
     target.appendFile("recent", builder.build());
   }
 
-  static TestCluster createCluster(
-      Path directory, int nodeCount, Map<String, String> settings) throws InterruptedException {
+  static TestCluster createCluster(Path directory, int nodeCount, Map<String, String> settings)
+      throws InterruptedException {
     TestCluster result = createEmptyCluster();
     result.appendFilesOf(template);
     result.startNodes(directory, nodeCount, settings);

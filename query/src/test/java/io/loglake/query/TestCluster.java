@@ -1,9 +1,9 @@
 package io.loglake.query;
 
-import com.google.common.reflect.Reflection;
-import io.loglake.catalog.Catalog;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.reflect.Reflection;
+import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.state.LocalCatalog;

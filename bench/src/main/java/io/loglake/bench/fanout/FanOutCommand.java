@@ -2,7 +2,7 @@ package io.loglake.bench.fanout;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.loglake.bench.common.MarkdownTable;
+import io.loglake.bench.MarkdownTable;
 import io.loglake.bench.query.Attribute;
 import io.loglake.bench.query.WorkloadQuery;
 import io.loglake.bench.query.WorkloadQuery.Campaign;
@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Spec;
 /** {@code loglake bench fan-out}: what a scan costs on a large cluster, apart from scanning. */
 @Command(
     name = "fan-out",
+    subcommands = SlowNodesCommand.class,
     description =
         "Measure the CPU time, bytes and calls that distributing a scan costs. Query nodes run in this process, over sockets, and return precomputed partial results.")
 public final class FanOutCommand implements Callable<Integer> {
@@ -85,7 +87,8 @@ public final class FanOutCommand implements Callable<Integer> {
         new FanOutCluster(
             nodeCount,
             new TimeRange(endMillis - TABLE_DURATION.toMillis(), endMillis),
-            scans,
+            FanOutCluster.HOT_KEY_SHARES,
+            (_, _, _, _) -> scans,
             directory,
             new Settings(settings))) {
       Objects.requireNonNull(specification)
@@ -122,7 +125,7 @@ public final class FanOutCommand implements Callable<Integer> {
   private String measureShapes(FanOutCluster cluster, Range range) {
     List<Shape> shapes =
         createShapes(range).stream().filter(shape -> shape.name.contains(shapeFilter)).toList();
-    SqlSession session = cluster.openSession(0);
+    SqlSession session = cluster.createSqlService(0).openSession("admin", Map.of());
     // The first execution computes the samples' results.
     shapes.forEach(shape -> runQueries(session, shape, Duration.ZERO));
     shapes.forEach(shape -> runQueries(session, shape, duration));
@@ -158,9 +161,10 @@ public final class FanOutCommand implements Callable<Integer> {
   private Cost measureShape(
       FanOutCluster cluster, SqlSession session, Shape shape, MarkdownTable table) {
 
-    cluster.callCount.reset();
-    cluster.receivedBytesByAddress.clear();
-    cluster.connectedPairs.clear();
+    cluster.network.callCount.reset();
+    cluster.network.peersByAddress.clear();
+    cluster.network.receivedBytesByAddress.clear();
+
     Map<Long, Long> startCpuNanos = readCpuNanosByThread();
     int queryCount = runQueries(session, shape, duration);
     long cpuNanos =
@@ -171,7 +175,7 @@ public final class FanOutCommand implements Callable<Integer> {
                         0, thread.getValue() - startCpuNanos.getOrDefault(thread.getKey(), 0L)))
             .sum();
     LongSummaryStatistics bytes =
-        cluster.receivedBytesByAddress.values().stream()
+        cluster.network.receivedBytesByAddress.values().stream()
             .mapToLong(LongAdder::sum)
             .summaryStatistics();
     double divisor = (double) queryCount * nodeCount;
@@ -179,7 +183,7 @@ public final class FanOutCommand implements Callable<Integer> {
         new Cost(
             cpuNanos / 1e3 / divisor,
             bytes.getSum() / 1e3 / divisor,
-            cluster.callCount.sum() / divisor);
+            cluster.network.callCount.sum() / divisor);
     table.addRow(
         shape.name,
         Math.round(cost.cpuMicros),
@@ -187,7 +191,7 @@ public final class FanOutCommand implements Callable<Integer> {
         format(cost.callCount),
         Math.max(0, bytes.getMax()) / 1000 / queryCount,
         cluster.countPeers(0),
-        cluster.connectedPairs.size());
+        cluster.network.peersByAddress.values().stream().mapToInt(Set::size).sum() / 2);
     return cost;
   }
 

@@ -9,6 +9,27 @@ import picocli.CommandLine;
 
 class FanOutCommandTest {
   @Test
+  void runsEveryShardOnceThroughRelaysAndCombinersWhileNodesAreFaulty() {
+    StringWriter output = new StringWriter();
+    int exitCode =
+        new CommandLine(new FanOutCommand())
+            .setOut(new PrintWriter(output))
+            .execute(
+                "slow-nodes",
+                "--count=9",
+                "--clients=4",
+                "--mean-latency=PT0.1S",
+                "--duration=PT1S",
+                "--faults=SLOW,LOSSY,ZONE_DOWN",
+                "--set=query.max_fan_out=6");
+
+    assertThat(output.toString())
+        .contains("Failed queries and wrong answers: 0")
+        .containsPattern("SLOW +\\|[^|]+\\| \\d");
+    assertThat(exitCode).isZero();
+  }
+
+  @Test
   void reportsThatACoordinatorCallsOneCombinerOfEachGroup() {
     StringWriter output = new StringWriter();
 

@@ -21,7 +21,7 @@ public final class MemoryPool {
   private static final long MAX_SMALL_STATEMENT_BYTES = 64 << 10;
 
   private final long queryLimitBytes;
-  
+
   private final SpillDisk spillDisk;
   private final AtomicLong reservedBytes = new AtomicLong();
 
@@ -39,8 +39,8 @@ public final class MemoryPool {
     LOOKUP(16 << 20, 1, 0.8),
 
     /** A scan of a session whose scans have been of ordinary cost. */
-ORDINARY_SCAN(64 << 20, 0.94, 0.8),
-SCAN(2 << 20, 0.86, 0.8),
+    ORDINARY_SCAN(64 << 20, 0.94, 0.8),
+    SCAN(2 << 20, 0.86, 0.8),
     /** Statements and parameters, which must leave room for their own execution. */
     REQUEST(512 << 10, 0.96, 0.5),
     /** Named prepared statements, which stay while their connection is idle. */
@@ -57,8 +57,6 @@ SCAN(2 << 20, 0.86, 0.8),
       this.smallShare = smallShare;
       this.largeShare = largeShare;
     }
-
-    
   }
 
   public MemoryPool(long capacityBytes, long queryLimitBytes, Path spillDirectory) {
@@ -69,7 +67,6 @@ SCAN(2 << 20, 0.86, 0.8),
     this.capacityBytes = capacityBytes;
     this.queryLimitBytes = queryLimitBytes;
     this.spillDisk = spillDisk;
-    
   }
 
   /** Creates a pool that spills to the system's temporary directory. */
@@ -81,10 +78,16 @@ SCAN(2 << 20, 0.86, 0.8),
     return capacityBytes;
   }
 
-  /** Existing reservations stay valid. The limits of all owners follow, so that one which no longer fits spills or fails with {@code OUT_OF_MEMORY} instead of being told to retry. Prepared statements are not freed, so the capacity stays large enough for their share. */
-public void setCapacityBytes(long bytes) { capacityBytes = Math.max(bytes, (long) (statementBytes.get() / SMALL_STATEMENT_POOL_SHARE)); }
+  /**
+   * Existing reservations stay valid. The limits of all owners follow, so that one which no longer
+   * fits spills or fails with {@code OUT_OF_MEMORY} instead of being told to retry. Prepared
+   * statements are not freed, so the capacity stays large enough for their share.
+   */
+  public void setCapacityBytes(long bytes) {
+    capacityBytes = Math.max(bytes, (long) (statementBytes.get() / SMALL_STATEMENT_POOL_SHARE));
+  }
 
-public long getReservedBytes() {
+  public long getReservedBytes() {
     return reservedBytes.get();
   }
 
@@ -220,7 +223,10 @@ public long getReservedBytes() {
     private final Priority priority;
     private final long configuredLimitBytes;
 
-private Owner(AtomicLong ownedBytes, Priority priority, long configuredLimitBytes) { this.ownedBytes = ownedBytes; this.priority = priority; this.configuredLimitBytes = configuredLimitBytes;
+    private Owner(AtomicLong ownedBytes, Priority priority, long configuredLimitBytes) {
+      this.ownedBytes = ownedBytes;
+      this.priority = priority;
+      this.configuredLimitBytes = configuredLimitBytes;
     }
 
     /**
@@ -228,7 +234,8 @@ private Owner(AtomicLong ownedBytes, Priority priority, long configuredLimitByte
      * the memory.
      */
     public void reserve(long bytes) {
-      long neededBytes = ownedBytes.get() + bytes; long limitBytes = getLimitBytes();
+      long neededBytes = ownedBytes.get() + bytes;
+      long limitBytes = getLimitBytes();
       if (neededBytes > limitBytes) {
         throw createLimitError(neededBytes, limitBytes);
       }
@@ -269,7 +276,8 @@ private Owner(AtomicLong ownedBytes, Priority priority, long configuredLimitByte
 
     public long getLimitBytes() {
       // A result row is limited like a request.
-double share = (priority == Priority.RESPONSE ? Priority.REQUEST : priority).largeShare; return Math.min(configuredLimitBytes, (long) (capacityBytes * share));
+      double share = (priority == Priority.RESPONSE ? Priority.REQUEST : priority).largeShare;
+      return Math.min(configuredLimitBytes, (long) (capacityBytes * share));
     }
 
     /**
@@ -292,7 +300,9 @@ double share = (priority == Priority.RESPONSE ? Priority.REQUEST : priority).lar
           ? "The statements and parameters of one connection need too much memory"
           : "Query needs more memory on one node than %s allows"
               .formatted(
-                  configuredLimitBytes < queryLimitBytes && configuredLimitBytes == getLimitBytes() ? "the user's MEMORY LIMIT" : "query.max_memory");
+                  configuredLimitBytes < queryLimitBytes && configuredLimitBytes == getLimitBytes()
+                      ? "the user's MEMORY LIMIT"
+                      : "query.max_memory");
     }
   }
 }

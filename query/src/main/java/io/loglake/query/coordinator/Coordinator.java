@@ -14,10 +14,10 @@ import io.loglake.query.layout.LayoutReader;
 import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.StageEvaluator;
 import io.loglake.query.plan.StagePrinter;
-import io.loglake.query.worker.Protocol;
 import io.loglake.query.routing.CombinerRouter;
 import io.loglake.query.routing.WorkerRouter;
 import io.loglake.query.worker.CostHistory;
+import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.Worker;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
@@ -51,7 +51,8 @@ public final class Coordinator implements PlanExecutor {
       RpcClient rpc,
       MemoryPool memory,
       Executor threads,
-Set<String> runningAttemptIds,      Worker localWorker,
+      Set<String> runningAttemptIds,
+      Worker localWorker,
       RowEstimator rows,
       SelectiveFilters filters,
       SlackPolicy slack,
@@ -77,8 +78,10 @@ Set<String> runningAttemptIds,      Worker localWorker,
             combiners,
             rpc,
             memory,
-// A stage that computes on a virtual thread would keep its carrier from all others.
-Executors.newCachedThreadPool(Thread.ofPlatform().name("query-stage-", 0).daemon().factory()), ConcurrentHashMap.newKeySet(),            
+            // A stage that computes on a virtual thread would keep its carrier from all others.
+            Executors.newCachedThreadPool(
+                Thread.ofPlatform().name("query-stage-", 0).daemon().factory()),
+            ConcurrentHashMap.newKeySet(),
             localWorker,
             new RowEstimator(),
             new SelectiveFilters(localWorker::estimateBacklogNanos),

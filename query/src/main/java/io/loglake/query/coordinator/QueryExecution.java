@@ -24,10 +24,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +62,8 @@ final class QueryExecution implements PlanExecutor.Execution {
   private final CompletableFuture<Boolean> hasTimedOut = new CompletableFuture<>();
   private final List<QueryAccount> attemptAccounts = new CopyOnWriteArrayList<>();
   private final Map<Long, ShardLayout> layoutByTable = new ConcurrentHashMap<>();
-private final AtomicReference<@Nullable ScanSize> firstScan = new AtomicReference<>();  private volatile Supplier<Protocol.TaskTime> slowestTask = () -> TaskSender.NO_TASK;
+  private final AtomicReference<@Nullable ScanSize> firstScan = new AtomicReference<>();
+  private volatile Supplier<Protocol.TaskTime> slowestTask = () -> TaskSender.NO_TASK;
 
   /** Guards the following fields. The reader holds it for all of {@link #readBatch}. */
   private final ReentrantLock readLock = new ReentrantLock();

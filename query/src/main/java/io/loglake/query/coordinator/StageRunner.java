@@ -273,7 +273,9 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
                     top,
                     (source, ranking) -> startStage(source, false, ranking),
                     results -> readAccounted(new StageRunner(this, results).openLocally(stage)),
-                    services.router()::callWorker, query, account)
+                    services.router()::callWorker,
+                    query,
+                    account)
                 .computeRows()));
   }
 
@@ -302,7 +304,9 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
       return List.of();
     }
     if (Fragmenter.isLookup(buckets)) {
-      TaskSender.Template template = createTemplates(stage, tableId, 0, 1, true, isStreamed, ranking).getFirst(); return runWithPermit(() -> sender.runOnShards(template, layout, entries));
+      TaskSender.Template template =
+          createTemplates(stage, tableId, 0, 1, true, isStreamed, ranking).getFirst();
+      return runWithPermit(() -> sender.runOnShards(template, layout, entries));
     }
     long rowCount = services.rows().estimateRowCount(placement.table(), placement.times());
     Optional<SelectiveFilters.Key> filter = SelectiveFilters.findKey(stage.getFragment().plan());
@@ -310,12 +314,22 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     long startCpuNanos = account.getCount(QueryContext.Counter.CPU_NANOS);
     List<TaskResult> results = null;
     if (filter.filter(services.filters()::tryStartLookup).isPresent()) {
-      TaskSender.Template template = createTemplates(stage, tableId, 0, 1, true, false, ranking).getFirst(); results = runWithPermit(() -> Optional.ofNullable(sender.tryRunOnShards(template, layout, entries, SelectiveFilters.LOOKUP_TIMEOUT))).orElse(null);
+      TaskSender.Template template =
+          createTemplates(stage, tableId, 0, 1, true, false, ranking).getFirst();
+      results =
+          runWithPermit(
+                  () ->
+                      Optional.ofNullable(
+                          sender.tryRunOnShards(
+                              template, layout, entries, SelectiveFilters.LOOKUP_TIMEOUT)))
+              .orElse(null);
     }
     if (results == null) {
       query.registerScan(rowCount);
       long rowsPerShard = 1 + rowCount / layout.entries().size();
-      TaskSender.Template template = createTemplates(stage, tableId, rowsPerShard, 1, false, isStreamed, ranking).getFirst(); results = runWithPermit(() -> sender.runOnShards(template, layout, entries));
+      TaskSender.Template template =
+          createTemplates(stage, tableId, rowsPerShard, 1, false, isStreamed, ranking).getFirst();
+      results = runWithPermit(() -> sender.runOnShards(template, layout, entries));
     }
     if (filter.isPresent()) {
       services
@@ -344,7 +358,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     }
     List<NodeInfo> workers =
         services.router().preferHealthy(services.router().findWorkers(Set.of()));
-int coreCount = workers.stream().mapToInt(NodeInfo::coreCount).sum();
+    int coreCount = workers.stream().mapToInt(NodeInfo::coreCount).sum();
     long parallelCount =
         Math.min(
             coreCount,

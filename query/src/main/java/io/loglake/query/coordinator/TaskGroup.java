@@ -97,7 +97,8 @@ final class TaskGroup<U> {
     CompletableFuture<List<TaskResult>> results = collectResults(assignments);
     account.addCancelAction(() -> results.cancel(false));
     var _ = abortion.thenAccept(results::completeExceptionally);
-    long singleTaskNanos = transport.isLookup() ? 0 : SINGLE_TASK_NANOS; long medianNanos = assignments.size() == 1 ? singleTaskNanos : awaitMedianNanos(assignments);
+    long singleTaskNanos = transport.isLookup() ? 0 : SINGLE_TASK_NANOS;
+    long medianNanos = assignments.size() == 1 ? singleTaskNanos : awaitMedianNanos(assignments);
     while (!Futures.awaitCompletion(
         results, Duration.ofNanos(computeCheckIntervalNanos(medianNanos)))) {
       hedgeLateTasks(assignments, medianNanos);

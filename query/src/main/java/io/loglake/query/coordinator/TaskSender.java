@@ -332,13 +332,23 @@ final class TaskSender {
   private CompletableFuture<TaskResult> sendTask(
       NodeInfo worker, Template template, List<Shard> shards, int inlineBytes) {
     long startNanos = System.nanoTime();
-TaskRequest request = template.createRequest(shards, limitInlineBytes(inlineBytes));
-CompletableFuture<byte[]> call = sendReserved(template, () -> {
-byte[] message = Protocol.encodeMessage(request, template.frames);
-return worker.nodeId().equals(services.router().getLocalNodeId())
-? services.localWorker().runTask(message, Coalescer.NONE)
-: services.rpc().call(worker.rpcAddress(), Protocol.RUN_TASK, message, Duration.ofMillis(request.timeoutMillis())); });
-return receiveResult(worker, List.of(), request, startNanos, call);
+    TaskRequest request = template.createRequest(shards, limitInlineBytes(inlineBytes));
+    CompletableFuture<byte[]> call =
+        sendReserved(
+            template,
+            () -> {
+              byte[] message = Protocol.encodeMessage(request, template.frames);
+              return worker.nodeId().equals(services.router().getLocalNodeId())
+                  ? services.localWorker().runTask(message, Coalescer.NONE)
+                  : services
+                      .rpc()
+                      .call(
+                          worker.rpcAddress(),
+                          Protocol.RUN_TASK,
+                          message,
+                          Duration.ofMillis(request.timeoutMillis()));
+            });
+    return receiveResult(worker, List.of(), request, startNanos, call);
   }
 
   private CompletableFuture<TaskResult> sendGroupTask(
@@ -346,7 +356,7 @@ return receiveResult(worker, List.of(), request, startNanos, call);
     long startNanos = System.nanoTime();
     TaskRequest request = template.createRequest(List.of(), limitInlineBytes(inlineBytes));
     Set<String> suspectedNodeIds = services.router().getMonitor().listSuspectedNodeIds();
-Map<String, NodeInfo> workers = services.router().getWorkers();
+    Map<String, NodeInfo> workers = services.router().getWorkers();
     byte[] header =
         FrameCompression.compress(
             Json.encode(new Protocol.GroupTaskRequest(request, group.entries(), suspectedNodeIds)));

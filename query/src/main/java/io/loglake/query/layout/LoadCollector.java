@@ -173,9 +173,11 @@ final class LoadCollector {
   }
 
   /** A worker that missed a report would seem idle, so such a measurement must move no shard. */
-boolean isReportMissing() { return !unresponsiveNodeIds.isEmpty(); }
+  boolean isReportMissing() {
+    return !unresponsiveNodeIds.isEmpty();
+  }
 
-void startMeasurement() {
+  void startMeasurement() {
     loadByTable.clear();
     unresponsiveNodeIds.clear();
   }

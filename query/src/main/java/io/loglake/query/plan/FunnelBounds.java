@@ -68,7 +68,7 @@ final class FunnelBounds {
             .limit(aggregate.groupColumns().size())
             .allMatch(GroupPredicates::supportsType);
     // The bounds need a level that more rows never lower. That holds for every mode except strict
-// order, where a row of another stripe can interrupt a chain.
+    // order, where a row of another stripe can interrupt a chain.
     return aggregate.calls().stream()
         .filter(
             call ->

@@ -1,24 +1,24 @@
 package io.loglake.query.routing;
 
-import io.loglake.rpc.RpcMethod;
-import io.loglake.core.LogLakeException;
-import io.loglake.core.ErrorCode;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.function.Supplier;
-import java.util.Optional;
-import java.util.Set;
 import com.google.common.util.concurrent.AtomicDouble;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.WorkerLoad;
 import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Judges the query nodes that this node calls by their replies, because a node that heartbeats to
@@ -72,17 +72,31 @@ public final class WorkerMonitor {
     return getPeer(nodeId).isSuspected();
   }
 
-  public Set<String> listSuspectedNodeIds() { return peerById.keySet().stream().filter(this::isSuspected).collect(Collectors.toSet()); }
+  public Set<String> listSuspectedNodeIds() {
+    return peerById.keySet().stream().filter(this::isSuspected).collect(Collectors.toSet());
+  }
 
-/** Makes a call. If it is UNAVAILABLE, suspects the node that {@code nodeId} supplies. */
-CompletableFuture<byte[]> callNode(Supplier<Optional<String>> nodeId, String address, RpcMethod method, byte[] request, Duration timeout) {
-CompletableFuture<byte[]> call = rpc.call(address, method, request, timeout);
-CompletableFuture<byte[]> result = call.whenComplete((_, failure) -> {
-if (failure != null && LogLakeException.from(failure).getErrorCode() == ErrorCode.UNAVAILABLE) { nodeId.get().ifPresent(this::recordFailure); } });
-var _ = result.whenComplete((_, _) -> call.cancel(false));
-return result; }
+  /** Makes a call. If it is UNAVAILABLE, suspects the node that {@code nodeId} supplies. */
+  CompletableFuture<byte[]> callNode(
+      Supplier<Optional<String>> nodeId,
+      String address,
+      RpcMethod method,
+      byte[] request,
+      Duration timeout) {
+    CompletableFuture<byte[]> call = rpc.call(address, method, request, timeout);
+    CompletableFuture<byte[]> result =
+        call.whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && LogLakeException.from(failure).getErrorCode() == ErrorCode.UNAVAILABLE) {
+                nodeId.get().ifPresent(this::recordFailure);
+              }
+            });
+    var _ = result.whenComplete((_, _) -> call.cancel(false));
+    return result;
+  }
 
-/** Returns whether the node replies promptly and works at a usual speed. */
+  /** Returns whether the node replies promptly and works at a usual speed. */
   public boolean isHealthy(String nodeId) {
     Peer peer = getPeer(nodeId);
     return !peer.isSuspected() && !peer.isDegraded() && !isSlow(peer);

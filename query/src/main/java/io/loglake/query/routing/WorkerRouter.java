@@ -1,18 +1,18 @@
 package io.loglake.query.routing;
 
-import io.loglake.rpc.RpcMethod;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.Shard;
 import io.loglake.query.layout.LayoutReader;
 import io.loglake.query.layout.ShardLayout;
+import io.loglake.rpc.RpcMethod;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -58,9 +58,12 @@ public final class WorkerRouter {
   }
 
   /** Calls the worker at {@code address}, and avoids it for a while if it is unreachable. */
-public CompletableFuture<byte[]> callWorker(String address, RpcMethod method, byte[] request, Duration timeout) { return monitor.callNode(() -> findWorkerId(address), address, method, request, timeout); }
+  public CompletableFuture<byte[]> callWorker(
+      String address, RpcMethod method, byte[] request, Duration timeout) {
+    return monitor.callNode(() -> findWorkerId(address), address, method, request, timeout);
+  }
 
-/** Returns the first healthy candidate, else another node, or null if all are excluded. */
+  /** Returns the first healthy candidate, else another node, or null if all are excluded. */
   public @Nullable NodeInfo selectLookupNode(ShardLayout.Entry entry, Set<String> excludedNodeIds) {
     List<NodeInfo> candidates = listCandidates(entry, excludedNodeIds);
     return candidates.isEmpty()
@@ -115,9 +118,15 @@ public CompletableFuture<byte[]> callWorker(String address, RpcMethod method, by
                                 > MIN_HEDGE_BACKLOG_RATIO * estimateBacklogNanos(node)
                                     + MIN_BACKLOG_DIFFERENCE_NANOS)))
         .findFirst()
-// A node that makes no progress is replaced by any other, at whatever cost in cache misses.
-.or(() -> source.getLoad().isStalled() || source.isPersistentlyDegraded() ? Optional.ofNullable(selectLookupNode(entry, excludedNodeIds)).filter(node -> monitor.isHealthy(node.nodeId())) : Optional.empty())
-.orElse(null); }
+        // A node that makes no progress is replaced by any other, at whatever cost in cache misses.
+        .or(
+            () ->
+                source.getLoad().isStalled() || source.isPersistentlyDegraded()
+                    ? Optional.ofNullable(selectLookupNode(entry, excludedNodeIds))
+                        .filter(node -> monitor.isHealthy(node.nodeId()))
+                    : Optional.empty())
+        .orElse(null);
+  }
 
   public long estimateBacklogNanos(NodeInfo node) {
     return getPeer(node).estimateBacklogNanos();

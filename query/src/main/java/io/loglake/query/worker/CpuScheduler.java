@@ -30,12 +30,17 @@ final class CpuScheduler {
   private int ioWaiterCount;
   private long suspendedBytes;
 
-/**
- * @param maxSuspendedBytes bounds the batches that drivers hold while they have no core
- * @param levelOrder a free core goes to the first of these levels that has a driver
- */
-CpuScheduler(int coreCount, long maxSuspendedBytes, Executor threads, Supplier<List<Priority.Level>> levelOrder) {
-this.maxSuspendedBytes = maxSuspendedBytes; this.levelOrder = levelOrder;
+  /**
+   * @param maxSuspendedBytes bounds the batches that drivers hold while they have no core
+   * @param levelOrder a free core goes to the first of these levels that has a driver
+   */
+  CpuScheduler(
+      int coreCount,
+      long maxSuspendedBytes,
+      Executor threads,
+      Supplier<List<Priority.Level>> levelOrder) {
+    this.maxSuspendedBytes = maxSuspendedBytes;
+    this.levelOrder = levelOrder;
     this.coreCount = coreCount;
     this.threads = threads;
   }
@@ -89,7 +94,6 @@ this.maxSuspendedBytes = maxSuspendedBytes; this.levelOrder = levelOrder;
     dispatch(pollTicket(0, 0));
   }
 
-  
   /** Returns whether a queued driver should replace a running one of {@code priority}. */
   synchronized boolean shouldPreempt(Priority priority) {
     Ticket next = selectQueue().peek();
@@ -150,7 +154,9 @@ this.maxSuspendedBytes = maxSuspendedBytes; this.levelOrder = levelOrder;
 
     PriorityQueue<Ticket> selectEarliest() {
       boolean canStart =
-          !newDrivers.isEmpty() && ioWaiterCount < MAX_IO_WAITERS_PER_CORE * coreCount && suspendedBytes <= maxSuspendedBytes;
+          !newDrivers.isEmpty()
+              && ioWaiterCount < MAX_IO_WAITERS_PER_CORE * coreCount
+              && suspendedBytes <= maxSuspendedBytes;
       return canStart
               && (suspendedDrivers.isEmpty()
                   || ORDER.compare(newDrivers.element(), suspendedDrivers.element()) < 0)

@@ -6,8 +6,8 @@ import io.loglake.engine.memory.Spiller;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -198,7 +198,7 @@ final class DriverContext implements QueryContext {
       return wait.get();
     } finally {
       scheduler.acquireCore(getPriority(), waitsForIo);
-scheduler.removeSuspendedBytes(suspendedBytes);
+      scheduler.removeSuspendedBytes(suspendedBytes);
       sliceStartNanos = System.nanoTime();
     }
   }

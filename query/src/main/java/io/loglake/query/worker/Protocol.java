@@ -45,8 +45,6 @@ public final class Protocol {
   /** {@link QueryIds} for a coordinator. The reply has those that it still runs. */
   public static final RpcMethod FIND_RUNNING_QUERIES = new RpcMethod("query.find_running", false);
 
-  
-
   public static final RpcMethod TAKE_LOAD = new RpcMethod("query.take_load.v2", false).withRelay();
 
   /**

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  */
 final class SchedulingPolicy {
   static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-private static final long MAX_SUSPENDED_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long MAX_SUSPENDED_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   /** Scans are costly above this multiple of the ordinary cost of their rows. */
   private static final double COSTLY_FACTOR = 1.75;
@@ -110,9 +110,14 @@ private static final long MAX_SUSPENDED_BYTES = Runtime.getRuntime().maxMemory()
     contentionEndNanos = clock.getAsLong();
     warmUpEndNanos = contentionEndNanos;
     shares = new LevelShares(coreCount);
-    scanScheduler = new CpuScheduler(coreCount, MAX_SUSPENDED_BYTES, scanThreads, shares::getLevelOrder);
+    scanScheduler =
+        new CpuScheduler(coreCount, MAX_SUSPENDED_BYTES, scanThreads, shares::getLevelOrder);
     lookupScheduler =
-        new CpuScheduler(Math.max(2, coreCount), MAX_SUSPENDED_BYTES, lookupThreads, () -> LevelShares.LONG_LAST);
+        new CpuScheduler(
+            Math.max(2, coreCount),
+            MAX_SUSPENDED_BYTES,
+            lookupThreads,
+            () -> LevelShares.LONG_LAST);
   }
 
   int getCoreCount() {

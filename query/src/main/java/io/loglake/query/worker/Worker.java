@@ -123,7 +123,8 @@ public final class Worker implements AutoCloseable {
   }
 
   /** Handles {@link Protocol#RUN_TASK}. Canceling the future cancels the task. */
-public CompletableFuture<byte[]> runTask(byte[] message, Coalescer coalescer) { long arrivalNanos = System.nanoTime();
+  public CompletableFuture<byte[]> runTask(byte[] message, Coalescer coalescer) {
+    long arrivalNanos = System.nanoTime();
     ByteBuffer frames = ByteBuffer.wrap(message);
     Task task = new Task(Protocol.readJson(frames, TaskRequest.class), resources);
     // Added before the check, so that a drain either sees the task or refuses it.
@@ -278,7 +279,7 @@ public CompletableFuture<byte[]> runTask(byte[] message, Coalescer coalescer) { 
         List.of());
   }
 
-/** Fails the remaining tasks with an error that their coordinators retry on another worker. */
+  /** Fails the remaining tasks with an error that their coordinators retry on another worker. */
   @Override
   public void close() {
     startDraining();

@@ -68,9 +68,9 @@ class TaskGroupTest {
                         ? new CompletableFuture<>()
                         : CompletableFuture.completedFuture(result)))
         .containsExactly(0);
-}
+  }
 
-@Test
+  @Test
   void hedgesABackupWhoseNodeIsUnhealthy() {
     monitor.recordFailure("b");
     List<CompletableFuture<TaskResult>> stalledTasks = new ArrayList<>();

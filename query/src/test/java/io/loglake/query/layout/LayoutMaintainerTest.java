@@ -3,7 +3,7 @@ package io.loglake.query.layout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.catalog.Catalog;
-import io.loglake.catalog.LocalCatalog;
+import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -134,18 +134,29 @@ class LayoutMaintainerTest {
     assertThat(getEntry().candidates()).startsWith(owner, standby);
   }
 
-  @Test void movesNoShardToANodeThatSentNoLoadReport() {
-runRounds(Duration.ofMinutes(1));
-ShardLayout layout = layouts.getLayout(tableId);
-ShardLayout moving = new ShardLayout(List.of(new ShardLayout.Entry(getEntry().shard(), getEntry().candidates(), standby)), layout.ring(), true);
-catalog.compareAndSetProperty(ShardLayout.getPropertyKey(tableId), layouts.readLayout(tableId).version(), moving.encode());
-assertThat(getEntry().nextOwner()).isEqualTo(standby);
-timedOutNodeIds.add(standby);
+  @Test
+  void movesNoShardToANodeThatSentNoLoadReport() {
+    runRounds(Duration.ofMinutes(1));
+    ShardLayout layout = layouts.getLayout(tableId);
+    ShardLayout moving =
+        new ShardLayout(
+            List.of(new ShardLayout.Entry(getEntry().shard(), getEntry().candidates(), standby)),
+            layout.ring(),
+            true);
+    catalog.compareAndSetProperty(
+        ShardLayout.getPropertyKey(tableId),
+        layouts.readLayout(tableId).version(),
+        moving.encode());
+    assertThat(getEntry().nextOwner()).isEqualTo(standby);
+    timedOutNodeIds.add(standby);
 
-for (int round = 0; round < 100; round++) { runRounds(LayoutMaintainer.ROUND_INTERVAL); assertThat(getEntry().owner()).isEqualTo(owner); }
-}
+    for (int round = 0; round < 100; round++) {
+      runRounds(LayoutMaintainer.ROUND_INTERVAL);
+      assertThat(getEntry().owner()).isEqualTo(owner);
+    }
+  }
 
-@Test
+  @Test
   void waitsALimitedTimeForAReturningNodeToBeWarm() {
     coldNodeIds.add(owner);
     runRounds(Duration.ofMinutes(2));

@@ -16,7 +16,8 @@ class CpuSchedulerTest {
   void runsTheEarliestDeadlineFirstWhileADriverWaitsForIo() throws InterruptedException {
     List<String> events = new CopyOnWriteArrayList<>();
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      CpuScheduler scheduler = new CpuScheduler(1, 0, threads, () -> List.of(Priority.Level.values()));
+      CpuScheduler scheduler =
+          new CpuScheduler(1, 0, threads, () -> List.of(Priority.Level.values()));
       Semaphore isQueued = new Semaphore(0);
       Semaphore isIoDone = new Semaphore(0);
       CountDownLatch isFinished = new CountDownLatch(1);

@@ -3,7 +3,6 @@ package io.loglake.query.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.engine.memory.MemoryPool;
-import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -25,9 +24,11 @@ class DriverContextTest {
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void boundsSuspendedBatchesAndStillStartsEveryDriver() throws InterruptedException {
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      SchedulingPolicy policy = new SchedulingPolicy(1, threads, threads, () -> false, System::nanoTime, () -> 0);
+      SchedulingPolicy policy =
+          new SchedulingPolicy(1, threads, threads, () -> false, System::nanoTime, () -> 0);
       for (int index = 0; index < DRIVER_COUNT; index++) {
-        SchedulingPolicy.TaskSchedule schedule = policy.openSchedule(System.nanoTime(), 0, false, CostHistory.CostClass.UNKNOWN);
+        SchedulingPolicy.TaskSchedule schedule =
+            policy.openSchedule(System.nanoTime(), 0, false, CostHistory.CostClass.UNKNOWN);
         DriverContext context =
             new DriverContext(new QueryAccount(new MemoryPool(0, 0)), schedule, 0);
         schedule.getScheduler().submit(schedule.getPriority(), () -> runDriver(context));

@@ -1,0 +1,197 @@
+package io.loglake.bench.fanout;
+
+import io.loglake.blob.BlobObjectStore;
+import io.loglake.blob.BlobService;
+import io.loglake.catalog.Catalog;
+import io.loglake.core.Futures;
+import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.storage.BucketPaths;
+import io.loglake.core.storage.ByteRange;
+import io.loglake.core.storage.MemoryObjectStore;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.LongVector;
+import io.loglake.engine.PlanSource;
+import io.loglake.engine.QueryContext;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcServer;
+import io.loglake.scan.ScanService;
+import io.loglake.scan.task.ScanPredicates;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+
+/**
+ * The storage of one lightweight node. A scan holds its core, without using it, for a time
+ * proportional to its range. It counts one row for each bucket, so that a client can check that
+ * every shard ran exactly once. Lookups and cache loads read small files from the real blob
+ * service.
+ */
+final class SimulatedScans extends ScanService {
+  private static final int BUCKETS_PER_FILE = 64;
+  private static final int FRESH_FILE_COUNT = 500;
+  private static final long SHARD_LOAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LOOKUP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  final LongAdder busyNanos = new LongAdder();
+  volatile double slowdown = 1;
+
+  private final AtomicLong oversleptNanos = new AtomicLong();
+  private final BlobService blobs;
+  private final BlobObjectStore store;
+  private final double nanosPerBucketMilli;
+  private final double shardMemoryShare;
+  private final Map<Shard, CompletableFuture<Boolean>> loadByShard = new ConcurrentHashMap<>();
+  private volatile Map<Long, DoubleSummaryStatistics> memorySharesByTable = Map.of();
+
+  /** {@code shardMemoryShare} is the share of the cache that one shard fills. */
+  SimulatedScans(
+      NodeContext node,
+      Catalog catalog,
+      RpcServer server,
+      RpcClient rpc,
+      double nanosPerBucketMilli,
+      double shardMemoryShare) {
+    super(node, new MemoryObjectStore());
+    // The cache is unused, and its threads on every node would exceed the limit of a process.
+    super.close();
+    this.nanosPerBucketMilli = nanosPerBucketMilli;
+    this.shardMemoryShare = shardMemoryShare;
+    blobs = BlobService.start(node, catalog, server, rpc);
+    store = new BlobObjectStore(catalog, rpc, server.getAddress(), node.meterRegistry());
+    store.attachLocalService(blobs);
+  }
+
+  /** Writes the files of all buckets. */
+  static void writeFiles(ObjectStore writer) {
+    IntStream.range(0, Buckets.BUCKET_COUNT)
+        .boxed()
+        .flatMap(bucket -> listPaths(bucket).stream())
+        .distinct()
+        .map(path -> writer.writeObject(path, new byte[100]))
+        .toList()
+        .forEach(Futures::await);
+  }
+
+  /**
+   * Returns a compacted file, which is near the bucket's owner, and a level-0 file, which is
+   * anywhere.
+   */
+  private static List<String> listPaths(int bucket) {
+    int start = bucket - bucket % BUCKETS_PER_FILE;
+    return List.of(
+        BucketPaths.addBuckets(
+            "data/compacted.parquet", new BucketRange(start, start + BUCKETS_PER_FILE)),
+        "data/fresh" + bucket % FRESH_FILE_COUNT + ".parquet");
+  }
+
+  @Override
+  public PlanSource createSource(TableSnapshot snapshot, List<Shard> shards, QueryContext context) {
+    return node -> {
+      if (!(node instanceof PlanNode.Aggregate)) {
+        return null;
+      }
+      ScanPredicates predicates = findPredicates(snapshot, node);
+      TreeSet<Integer> buckets = predicates.getBuckets();
+      long bucketCount = shards.stream().mapToLong(shard -> shard.buckets().getBucketCount()).sum();
+      if (buckets == null) {
+        shards.forEach(shard -> loadShard(shard, context));
+        holdCore(
+            (long)
+                (nanosPerBucketMilli
+                    * bucketCount
+                    * (predicates.times().maxMillis() - predicates.times().minMillis())),
+            context);
+      } else {
+        readFiles(buckets.first(), ReadPriority.LOOKUP, context);
+        LockSupport.parkNanos((long) (LOOKUP_NANOS * slowdown));
+      }
+      return BatchStream.of(
+          List.of(
+              new Batch(
+                  List.of(new LongVector(new long[] {buckets == null ? bucketCount : 1}, null, 1)),
+                  1)));
+    };
+  }
+
+  private static ScanPredicates findPredicates(TableSnapshot snapshot, PlanNode node) {
+    return node instanceof PlanNode.Filter(PlanNode.TableScan scan, Expression predicate)
+        ? ScanPredicates.extract(snapshot.getDefinition().schema(), scan.columns(), predicate)
+        : findPredicates(snapshot, node.getChildren().getFirst());
+  }
+
+  private void loadShard(Shard shard, QueryContext context) {
+    CompletableFuture<Boolean> load = new CompletableFuture<>();
+    CompletableFuture<Boolean> earlierLoad = loadByShard.putIfAbsent(shard, load);
+    if (earlierLoad == null) {
+      var _ = load.completeOnTimeout(true, SHARD_LOAD_NANOS, TimeUnit.NANOSECONDS);
+      readFiles(shard.buckets().start(), ReadPriority.SCAN, context);
+    }
+    context.await(Objects.requireNonNullElse(earlierLoad, load));
+  }
+
+  private void readFiles(int bucket, ReadPriority priority, QueryContext context) {
+    listPaths(bucket)
+        .forEach(
+            path -> context.await(store.readRanges(path, List.of(new ByteRange(0, 10)), priority)));
+  }
+
+  private void holdCore(long costNanos, QueryContext context) {
+    long remainingNanos = costNanos - oversleptNanos.getAndSet(0);
+    while (remainingNanos > 0) {
+      context.checkCanceled();
+      long startNanos = System.nanoTime();
+      LockSupport.parkNanos(Math.min(SLEEP_NANOS, (long) (remainingNanos * slowdown)));
+      long elapsedNanos = System.nanoTime() - startNanos;
+      busyNanos.add(elapsedNanos);
+      remainingNanos -= (long) (elapsedNanos / slowdown);
+    }
+    oversleptNanos.addAndGet(-remainingNanos);
+  }
+
+  @Override
+  public void setOwnedShards(TableSnapshot latest, List<Shard> owned, List<Shard> standby) {
+    owned.forEach(shard -> loadByShard.putIfAbsent(shard, CompletableFuture.completedFuture(true)));
+    memorySharesByTable =
+        Map.of(
+            latest.getDefinition().tableId(),
+            owned.stream().mapToDouble(_ -> shardMemoryShare).summaryStatistics());
+  }
+
+  @Override
+  public Map<Long, DoubleSummaryStatistics> measureShardMemoryShares() {
+    return memorySharesByTable;
+  }
+
+  @Override
+  public boolean isWarm() {
+    return true;
+  }
+
+  @Override
+  public void applyChange(TableChange change) {}
+
+  @Override
+  public void close() {
+    blobs.close();
+  }
+}
