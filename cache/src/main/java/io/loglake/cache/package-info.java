@@ -5,6 +5,6 @@
  *
  * <p>{@code shard} divides a snapshot's files into segments. On a miss, {@code segment} fetches
  * pages through {@code source}, sorts their rows with {@code order}, encodes them with {@code
- * column} and stores the result in {@code block}. docs/glossary.md defines the terms.
+ * column} and stores the result in {@code block}. docs/reference/glossary.md defines the terms.
  */
 package io.loglake.cache;

@@ -54,6 +54,7 @@ final class FaultCluster implements AutoCloseable {
           Map.entry("catalog.upload_timeout", "40s"),
           Map.entry("catalog.inline_file_limit", "16"),
           Map.entry("catalog.log_snapshot_entries", "200"),
+          Map.entry("cache.erasure_interval", "20s"),
           Map.entry("kafka.trim_delay", "10s"),
           Map.entry("blob.repair_interval", "5s"),
           Map.entry("blob.repair_delay", "10s"),
