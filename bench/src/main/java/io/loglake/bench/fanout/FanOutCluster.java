@@ -1,6 +1,6 @@
 package io.loglake.bench.fanout;
 
-import io.loglake.bench.ProfileTables;
+import io.loglake.bench.common.ProfileTables;
 import io.loglake.blob.BlobObjectStore;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;

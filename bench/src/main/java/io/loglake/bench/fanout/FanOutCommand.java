@@ -2,7 +2,7 @@ package io.loglake.bench.fanout;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.loglake.bench.MarkdownTable;
+import io.loglake.bench.common.MarkdownTable;
 import io.loglake.bench.query.Attribute;
 import io.loglake.bench.query.WorkloadQuery;
 import io.loglake.bench.query.WorkloadQuery.Campaign;

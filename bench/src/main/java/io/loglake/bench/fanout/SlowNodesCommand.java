@@ -4,7 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.loglake.bench.MarkdownTable;
+import io.loglake.bench.common.MarkdownTable;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
