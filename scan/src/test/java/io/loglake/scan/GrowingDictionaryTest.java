@@ -1,5 +1,10 @@
 package io.loglake.scan;
 
+import io.loglake.cache.DictionaryLease;
+import io.loglake.scan.filter.FilterContext;
+import io.loglake.scan.filter.ScanFilter;
+import io.loglake.scan.filter.Selection;
+import io.loglake.scan.filter.DictionaryMatches;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -79,9 +84,8 @@ class GrowingDictionaryTest {
     table.commitChange(
         TableChange.Operation.ALTER, List.of(), List.of(table.getSnapshot().files().getFirst()));
     TableCache cache = table.service.getCache().getTable(table.getSnapshot());
-    Condition condition =
-        new Condition(
-            cache, SCHEMA.columns(), plans.compare("kind", "in", "a", "m"), true, _ -> false);
+    FilterContext filterContext = createFilterContext();
+    Condition condition = new Condition(filterContext, SCHEMA.columns(), plans.compare("kind", "in", "a", "m"), true);
     ReadContext context = runAtFirstMiss(() -> execute(countRows("a")));
 
     try (SegmentReader reader =
@@ -89,18 +93,9 @@ class GrowingDictionaryTest {
             .getView(table.getSnapshot(), SHARD)
             .openReaders(List.of(KIND), TimeRange.ALL, context)
             .getFirst()) {
-      RowFilter filter = condition.bind(reader, new SimpleQueryContext());
+      Selection rows = ScanFilter.restrict(Selection.selectAll(reader.getRuns()), List.of(condition), reader, filterContext.query());
 
-      int matchCount = 0;
-      for (int run = 0; run < reader.getRuns().getRunCount(); run++) {
-        for (int offset = 0, length = reader.getRuns().getLength(run);
-            offset < length;
-            offset += Long.SIZE) {
-          matchCount +=
-              Long.bitCount(filter.matchRows(run, offset) & Bitmaps.getLowBits(length - offset));
-        }
-      }
-      assertThat(matchCount).isEqualTo(2000);
+      assertThat(Bitmaps.countBits(rows.createRowBitmap(reader))).isEqualTo(2000);
     }
   }
 
@@ -114,10 +109,13 @@ class GrowingDictionaryTest {
 
   private BlockName createListName(int firstValue) {
     Object[] kinds = IntStream.range(firstValue, 1000).mapToObj(kind -> "kind-" + kind).toArray();
-    TableCache cache = table.service.getCache().getTable(table.getSnapshot());
     return Objects.requireNonNull(
-        new Condition(cache, SCHEMA.columns(), plans.compare("kind", "in", kinds), true, _ -> false)
-            .getName());
+        new Condition(createFilterContext(), SCHEMA.columns(), plans.compare("kind", "in", kinds), true).getName());
+  }
+
+  private FilterContext createFilterContext() {
+    TableCache cache = table.service.getCache().getTable(table.getSnapshot());
+    return new FilterContext(cache, cache.leaseDictionaries(), new SimpleQueryContext(), new DictionaryMatches(), _ -> false, _ -> {});
   }
 
   @Test
@@ -210,13 +208,7 @@ class GrowingDictionaryTest {
   }
 
   private boolean isDictionaryFull() {
-    return table
-        .service
-        .getCache()
-        .getTable(table.getSnapshot())
-        .getCodec(KIND)
-        .getDictionary()
-        .isFull();
+    try (DictionaryLease dictionaries = table.createReadContext().getDictionaries()) { return dictionaries.getDictionary(KIND).isFull(); }
   }
 
   private boolean hasKernel(PlanNode plan) {
@@ -256,9 +248,12 @@ class GrowingDictionaryTest {
   }
 
   /** A reader asks for the priority between a miss in memory and its next look at the cache. */
-  private static ReadContext runAtFirstMiss(Runnable action) {
+  private ReadContext runAtFirstMiss(Runnable action) {
     AtomicBoolean hasRun = new AtomicBoolean();
+    DictionaryLease dictionaries = table.createReadContext().getDictionaries();
     return new ReadContext() {
+ @Override public DictionaryLease getDictionaries() { return dictionaries; }
+
       @Override
       public ReadPriority getPriority() {
         if (!hasRun.getAndSet(true)) {

@@ -66,10 +66,6 @@ final class TestTable implements AutoCloseable {
 
   record Snapshot(TableSchema schema, long version, long erasureVersion, List<DataFile> files)
       implements TableSnapshot {
-    @Override
-    public long getErasureVersion() {
-      return 0;
-    }
 
     @Override
     public TableDefinition getDefinition() {
