@@ -52,9 +52,12 @@ class EqualGroupValuesTest {
               FunctionCatalog.createCast(plans.column("amount"), DataType.NUMERIC))) {
         for (PlanNode plan :
             List.of(
-                Plans.aggregate(plans.scan(List.of()), List.of(key, value), List.of(Measure.of("count"))),
-                Plans.aggregate(plans.scan(List.of()), List.of(value, plans.column("event_time")), List.of()),
-                plans.funnel(List.of(), List.of(value), 10, List.of(plans.compare("amount", "=", "1.0"))))) {
+                Plans.aggregate(
+                    plans.scan(List.of()), List.of(key, value), List.of(Measure.of("count"))),
+                Plans.aggregate(
+                    plans.scan(List.of()), List.of(value, plans.column("event_time")), List.of()),
+                plans.funnel(
+                    List.of(), List.of(value), 10, List.of(plans.compare("amount", "=", "1.0"))))) {
           assertThat(table.execute(plan, table.getSnapshot(), List.of(Shard.of(BucketRange.ALL))))
               .as("%s", plan)
               .containsExactlyInAnyOrderElementsOf(TestTable.executeGeneric(plan, List.of(rows)));

@@ -1,13 +1,9 @@
 package io.loglake.scan;
 
-import io.loglake.cache.DictionaryLease;
-import io.loglake.scan.filter.FilterContext;
-import io.loglake.scan.filter.ScanFilter;
-import io.loglake.scan.filter.Selection;
-import io.loglake.scan.filter.DictionaryMatches;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.loglake.cache.DictionaryLease;
 import io.loglake.cache.ReadContext;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.TableCache;
@@ -31,7 +27,10 @@ import io.loglake.scan.covering.GroupCounts;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.BlockName;
 import io.loglake.scan.filter.Condition;
-import io.loglake.scan.filter.RowFilter;
+import io.loglake.scan.filter.DictionaryMatches;
+import io.loglake.scan.filter.FilterContext;
+import io.loglake.scan.filter.ScanFilter;
+import io.loglake.scan.filter.Selection;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +84,8 @@ class GrowingDictionaryTest {
         TableChange.Operation.ALTER, List.of(), List.of(table.getSnapshot().files().getFirst()));
     TableCache cache = table.service.getCache().getTable(table.getSnapshot());
     FilterContext filterContext = createFilterContext();
-    Condition condition = new Condition(filterContext, SCHEMA.columns(), plans.compare("kind", "in", "a", "m"), true);
+    Condition condition =
+        new Condition(filterContext, SCHEMA.columns(), plans.compare("kind", "in", "a", "m"), true);
     ReadContext context = runAtFirstMiss(() -> execute(countRows("a")));
 
     try (SegmentReader reader =
@@ -93,7 +93,12 @@ class GrowingDictionaryTest {
             .getView(table.getSnapshot(), SHARD)
             .openReaders(List.of(KIND), TimeRange.ALL, context)
             .getFirst()) {
-      Selection rows = ScanFilter.restrict(Selection.selectAll(reader.getRuns()), List.of(condition), reader, filterContext.query());
+      Selection rows =
+          ScanFilter.restrict(
+              Selection.selectAll(reader.getRuns()),
+              List.of(condition),
+              reader,
+              filterContext.query());
 
       assertThat(Bitmaps.countBits(rows.createRowBitmap(reader))).isEqualTo(2000);
     }
@@ -110,12 +115,20 @@ class GrowingDictionaryTest {
   private BlockName createListName(int firstValue) {
     Object[] kinds = IntStream.range(firstValue, 1000).mapToObj(kind -> "kind-" + kind).toArray();
     return Objects.requireNonNull(
-        new Condition(createFilterContext(), SCHEMA.columns(), plans.compare("kind", "in", kinds), true).getName());
+        new Condition(
+                createFilterContext(), SCHEMA.columns(), plans.compare("kind", "in", kinds), true)
+            .getName());
   }
 
   private FilterContext createFilterContext() {
     TableCache cache = table.service.getCache().getTable(table.getSnapshot());
-    return new FilterContext(cache, cache.leaseDictionaries(), new SimpleQueryContext(), new DictionaryMatches(), _ -> false, _ -> {});
+    return new FilterContext(
+        cache,
+        cache.leaseDictionaries(),
+        new SimpleQueryContext(),
+        new DictionaryMatches(),
+        _ -> false,
+        _ -> {});
   }
 
   @Test
@@ -208,7 +221,9 @@ class GrowingDictionaryTest {
   }
 
   private boolean isDictionaryFull() {
-    try (DictionaryLease dictionaries = table.createReadContext().getDictionaries()) { return dictionaries.getDictionary(KIND).isFull(); }
+    try (DictionaryLease dictionaries = table.createReadContext().getDictionaries()) {
+      return dictionaries.getDictionary(KIND).isFull();
+    }
   }
 
   private boolean hasKernel(PlanNode plan) {
@@ -252,7 +267,10 @@ class GrowingDictionaryTest {
     AtomicBoolean hasRun = new AtomicBoolean();
     DictionaryLease dictionaries = table.createReadContext().getDictionaries();
     return new ReadContext() {
- @Override public DictionaryLease getDictionaries() { return dictionaries; }
+      @Override
+      public DictionaryLease getDictionaries() {
+        return dictionaries;
+      }
 
       @Override
       public ReadPriority getPriority() {

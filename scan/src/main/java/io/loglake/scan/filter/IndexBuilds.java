@@ -6,8 +6,10 @@ import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.Column;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.memory.MemoryAccount;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -21,6 +21,7 @@ import io.loglake.scan.task.KernelDeclinedException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one column of one segment at the first row of each range of a batch. Not thread-safe. */
