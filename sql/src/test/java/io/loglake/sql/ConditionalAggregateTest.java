@@ -6,6 +6,7 @@ import io.loglake.engine.plan.PlanNode;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An aggregate over CASE is planned with FILTER, and keeps its result. */
 class ConditionalAggregateTest {
@@ -25,6 +26,7 @@ class ConditionalAggregateTest {
           sum(%s)                      | CASE WHEN n > 2 THEN 1 ELSE 0 END
           sum(%s)                      | CASE WHEN n > 2 THEN x ELSE 0 END
           sum(DISTINCT %s)             | CASE WHEN n > 2 THEN x::float8 ELSE 0 END
+          sum(%s)                      | CASE WHEN n > 2 THEN -(0 * n::float8) ELSE 0 END
           sum(%s) FILTER (WHERE n > 1) | CASE WHEN n > 2 THEN x::numeric(9, 2) ELSE 0 END
           """)
   void plansFilterWithTheSameResult(String call, String argument) {
@@ -43,5 +45,17 @@ class ConditionalAggregateTest {
       }
       assertThat(aggregate.calls().getLast().filterColumn()).isNotNegative();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum(CASE WHEN quotient > 0 THEN n END) FILTER (WHERE nullif(n, 1) > 0)",
+        "sum(CASE WHEN nullif(n, 1) > 0 THEN CASE WHEN quotient > 0 THEN n END END)",
+        "sum(CASE WHEN nullif(n, 1) > 0 THEN quotient ELSE 0 END)"
+      })
+  void evaluatesAColumnOfASubqueryOnlyForSelectedRows(String call) {
+    String query = "SELECT %s FROM (SELECT n, 20 / (n - 1) AS quotient %s) AS q";
+    assertThat(new SqlFixture().queryRows(query.formatted(call, ROWS))).containsExactly("15");
   }
 }

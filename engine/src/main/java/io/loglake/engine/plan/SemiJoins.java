@@ -1,5 +1,6 @@
 package io.loglake.engine.plan;
 
+import io.loglake.core.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,9 +18,17 @@ public final class SemiJoins {
               join.right()
                       .getOutputTypes()
                       .equals(List.of(join.left().getOutputTypes().get(join.leftKeys().getFirst())))
+                  && hasIdenticalEqualValues(join.right().getOutputTypes().getFirst())
                   && isUnique(join.right(), 0);
           default -> false;
         };
+  }
+
+  /**
+   * The left key replaces the right one in the output, which is wrong for -0 and 0, or 1.0 and 1.
+   */
+  private static boolean hasIdenticalEqualValues(DataType type) {
+    return type.isLongBacked() || type.equals(DataType.VARCHAR);
   }
 
   /**

@@ -253,19 +253,11 @@ public final class PlanBuilder {
     Relation.Aggregate pruned = new Relation.Aggregate(aggregate.input(), aggregate.keys(), calls);
     Fragment rows =
         buildFragment(aggregate.input(), ScalarExpressions.findColumns(pruned.getExpressions()));
-    List<AggregateFunction> functions = new ArrayList<>();
+    ConditionalAggregates rewriter =
+        new ConditionalAggregates(operand -> EvaluationErrors.canFail(rows.translate(operand)));
     Map<ColumnReference, Expression> results = new HashMap<>();
-    calls.forEach(
-        (column, call) ->
-            results.put(
-                column,
-                ConditionalAggregates.rewriteCall(
-                    call,
-                    part ->
-                        addCall(
-                            functions,
-                            part.guardOperands(
-                                operand -> EvaluationErrors.canFail(rows.translate(operand)))))));
+    calls.forEach((column, call) -> results.put(column, rewriter.rewriteCall(call)));
+    List<AggregateFunction> functions = rewriter.getCalls();
     List<Expression> operands = new ArrayList<>(aggregate.keys());
     functions.forEach(function -> operands.addAll(function.getExpressions()));
     Layout input = createLayout(rows, operands, true);
@@ -287,18 +279,6 @@ public final class PlanBuilder {
                     call -> new ColumnReference(groupColumns.size() + call.index(), call.type()))));
     return new Fragment(
         new PlanNode.Aggregate(input.node(), groupColumns, input.createCalls(functions)), columns);
-  }
-
-  /**
-   * Returns a reference to {@code call}, which it appends unless {@code calls} has one with the
-   * same result.
-   */
-  private static Expression addCall(List<AggregateFunction> calls, AggregateFunction call) {
-    if (!calls.contains(call)
-        || call.getExpressions().stream().anyMatch(ScalarExpressions::isVolatile)) {
-      calls.add(call);
-    }
-    return new ColumnReference(calls.lastIndexOf(call), call.type());
   }
 
   private Fragment buildWindow(Relation.Window window, BitSet neededIds) {
