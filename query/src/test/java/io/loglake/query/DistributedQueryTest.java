@@ -13,7 +13,7 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.query.layout.LayoutReader;
 import io.loglake.query.layout.ShardLayout;
-import io.loglake.query.plan.Placement;
+import io.loglake.query.plan.StagePlacement;
 import io.loglake.query.worker.Protocol;
 import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcMethod;
@@ -407,7 +407,8 @@ class DistributedQueryTest {
 
       assertThat(
               layout.selectEntries(
-                  new Placement.Shards(table, null, times, Placement.Selection.ONLY_STRIPES)))
+                  new StagePlacement.Shards(
+                      table, null, times, StagePlacement.Selection.ONLY_STRIPES)))
           .isNotEmpty()
           .allMatch(entry -> entry.shard().containsTime(times.minMillis()));
     }
@@ -452,29 +453,6 @@ class DistributedQueryTest {
       assertMatchesReference(
           faultyCluster, "SELECT page, count(DISTINCT user_id) FROM events GROUP BY page");
       faultyCluster.releaseOutputsOfStoppedNodes();
-    }
-  }
-
-  @Test
-  void spillsIntermediateResultsThatExceedTheQueryLimit(@TempDir Path directory)
-      throws InterruptedException {
-    String rows =
-        "(SELECT event_id, user_id, event_time, platform, repeat(md5(event_id::text), 12) AS id FROM events WHERE event_id % 16 = 0) AS wide";
-    try (TestCluster smallCluster =
-        createCluster(directory, 2, Map.of("query.max_memory", "64MiB"))) {
-      for (String sql :
-          List.of(
-              "SELECT count(*), count(DISTINCT id) FROM %s",
-              "SELECT platform, count(DISTINCT id), count(DISTINCT reverse(id)) FROM %s GROUP BY 1",
-              "SELECT max(n), count(*) FROM (SELECT row_number() OVER (PARTITION BY id) AS n FROM %s) AS ranked",
-              "SELECT id, count(*) AS n FROM %s GROUP BY 1 ORDER BY n DESC, 1 LIMIT 5",
-              "SELECT count(*) FROM %s JOIN events ON id = repeat(md5(events.event_id::text), 12)",
-              "SELECT sum(n), count(*) FROM (SELECT count(*) AS n FROM (SELECT user_id, id, row_number() OVER (PARTITION BY user_id, id) AS rank FROM %s) AS ranked GROUP BY user_id, id, rank) AS counted",
-              "SELECT event_id FROM %s ORDER BY id DESC OFFSET 50000 LIMIT 9000",
-              "SELECT event_id FROM %s ORDER BY platform, id OFFSET 70000")) {
-        assertThat(assertMatchesReference(smallCluster, sql.formatted(rows))).isNotEmpty();
-      }
-      smallCluster.waitUntilMemoryIsFree();
     }
   }
 

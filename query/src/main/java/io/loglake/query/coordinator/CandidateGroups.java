@@ -7,10 +7,10 @@ import io.loglake.engine.BatchCodec;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.value.Numbers;
-import io.loglake.query.plan.Placement;
 import io.loglake.query.plan.RankedStage;
 import io.loglake.query.plan.Ranking;
 import io.loglake.query.plan.Stage;
+import io.loglake.query.plan.StagePlacement;
 import io.loglake.query.worker.GroupBounds;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.QueryAccount;
@@ -33,12 +33,12 @@ final class CandidateGroups {
   /** Far above the rounding error of a bound, which is 2^-53 for each term. */
   private static final double BOUND_MARGIN = 1 + 1e-6;
 
-  private final Placement.TopGroups top;
+  private final StagePlacement.TopGroups top;
 
   private final QueryAccount account;
   private final GroupBounds bounds;
 
-  private CandidateGroups(Placement.TopGroups top, QueryAccount account, GroupBounds bounds) {
+  private CandidateGroups(StagePlacement.TopGroups top, QueryAccount account, GroupBounds bounds) {
     this.top = top;
 
     this.account = account;
@@ -50,7 +50,7 @@ final class CandidateGroups {
    * no result could be final.
    */
   static @Nullable CandidateGroups trySelect(
-      Placement.TopGroups top,
+      StagePlacement.TopGroups top,
       Function<Stage, List<TaskResult>> readResults,
       int candidateCount,
       QueryAccount account) {

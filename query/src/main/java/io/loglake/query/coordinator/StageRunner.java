@@ -15,11 +15,11 @@ import io.loglake.engine.operator.OperatorFactory;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.plan.Fragmenter;
-import io.loglake.query.plan.Placement;
 import io.loglake.query.plan.Ranking;
 import io.loglake.query.plan.Stage;
 import io.loglake.query.plan.StageEvaluator;
 import io.loglake.query.plan.StageInput;
+import io.loglake.query.plan.StagePlacement;
 import io.loglake.query.worker.ConcatenatedStream;
 import io.loglake.query.worker.FrameCompression;
 import io.loglake.query.worker.OutputReader;
@@ -252,10 +252,10 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
 
   private List<TaskResult> runStage(Stage stage, boolean isStreamed, @Nullable Ranking ranking) {
     return switch (stage.getPlacement()) {
-      case Placement.Coordinator _ -> runLocally(stage);
-      case Placement.TopGroups top -> runOnTopGroups(stage, top);
-      case Placement.Shards shards -> runOnShards(stage, shards, isStreamed, ranking);
-      case Placement.HashPartitions _ -> runOnPartitions(stage, isStreamed, ranking);
+      case StagePlacement.Coordinator _ -> runLocally(stage);
+      case StagePlacement.TopGroups top -> runOnTopGroups(stage, top);
+      case StagePlacement.Shards shards -> runOnShards(stage, shards, isStreamed, ranking);
+      case StagePlacement.HashPartitions _ -> runOnPartitions(stage, isStreamed, ranking);
     };
   }
 
@@ -266,7 +266,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   /**
    * Runs the stage on the candidate groups, and on all groups if that does not decide its result.
    */
-  private List<TaskResult> runOnTopGroups(Stage stage, Placement.TopGroups top) {
+  private List<TaskResult> runOnTopGroups(Stage stage, StagePlacement.TopGroups top) {
     return List.of(
         TaskResult.of(
             new TopGroupsRunner(
@@ -292,12 +292,12 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
   }
 
   private List<TaskResult> runOnShards(
-      Stage stage, Placement.Shards placement, boolean isStreamed, @Nullable Ranking ranking) {
+      Stage stage, StagePlacement.Shards placement, boolean isStreamed, @Nullable Ranking ranking) {
     long tableId = placement.getTableId();
     ShardLayout layout = query.getLayout(tableId);
     List<ShardLayout.Entry> entries = layout.selectEntries(placement);
     Set<Integer> buckets = placement.buckets();
-    if (buckets != null && placement.selection() != Placement.Selection.ONLY_STRIPES) {
+    if (buckets != null && placement.selection() != StagePlacement.Selection.ONLY_STRIPES) {
       account.addCount(QueryContext.Counter.BUCKETS_PRUNED, Buckets.BUCKET_COUNT - buckets.size());
     }
     if (entries.isEmpty()) {

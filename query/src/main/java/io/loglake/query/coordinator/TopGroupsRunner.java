@@ -2,10 +2,10 @@ package io.loglake.query.coordinator;
 
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.value.Numbers;
-import io.loglake.query.plan.Placement;
 import io.loglake.query.plan.RankedStage;
 import io.loglake.query.plan.Ranking;
 import io.loglake.query.plan.Stage;
+import io.loglake.query.plan.StagePlacement;
 import io.loglake.query.worker.GroupBounds;
 import io.loglake.query.worker.QueryAccount;
 import io.loglake.rpc.RpcClient;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param finisher computes the top-N from the given results of the sources
  */
 record TopGroupsRunner(
-    Placement.TopGroups top,
+    StagePlacement.TopGroups top,
     BiFunction<Stage, Ranking, CompletableFuture<List<TaskResult>>> starter,
     Function<Map<Stage, List<TaskResult>>, List<Batch>> finisher,
     RpcClient rpc,

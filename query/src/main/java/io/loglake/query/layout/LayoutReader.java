@@ -17,7 +17,7 @@ public final class LayoutReader {
   private final Map<Long, VersionedLayout> layoutByTable = new ConcurrentHashMap<>();
 
   /** A layout and the version of its catalog property. */
-  record VersionedLayout(long version, ShardLayout layout) {}
+  public record VersionedLayout(long version, ShardLayout layout) {}
 
   public LayoutReader(Catalog catalog) {
     this.catalog = catalog;
@@ -44,7 +44,7 @@ public final class LayoutReader {
             node -> HashCommon.murmurHash3(shard.getId() << 32 ^ node.nodeId().hashCode())));
   }
 
-  VersionedLayout readLayout(long tableId) {
+  public VersionedLayout readLayout(long tableId) {
     String key = ShardLayout.getPropertyKey(tableId);
     Catalog.Property property = catalog.getProperties(key).get(key);
     if (property == null) {

@@ -6,7 +6,7 @@ import io.loglake.core.cluster.BucketRing;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TimeRange;
-import io.loglake.query.plan.Placement;
+import io.loglake.query.plan.StagePlacement;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -26,10 +26,10 @@ import java.util.function.Predicate;
  */
 public record ShardLayout(List<Entry> entries, BucketRing ring, boolean isInUse) {
   /** The prefix of the catalog properties with layouts of any format version. */
-  static final String PROPERTY_PREFIX = "query/layout/";
+  public static final String PROPERTY_PREFIX = "query/layout/";
 
   /** The layout of a table that has none yet. */
-  static final ShardLayout INITIAL =
+  public static final ShardLayout INITIAL =
       new ShardLayout(
           List.of(new Entry(Shard.of(BucketRange.ALL), List.of(), "")), BucketRing.EMPTY, false);
 
@@ -51,12 +51,12 @@ public record ShardLayout(List<Entry> entries, BucketRing ring, boolean isInUse)
       return candidates.size() < 2 ? "" : candidates.get(1);
     }
 
-    Entry withShard(Shard part) {
+    public Entry withShard(Shard part) {
       return new Entry(part, candidates, nextOwner);
     }
   }
 
-  static String getPropertyKey(long tableId) {
+  public static String getPropertyKey(long tableId) {
     return PROPERTY_PREFIX + "v2/" + tableId;
   }
 
@@ -69,7 +69,7 @@ public record ShardLayout(List<Entry> entries, BucketRing ring, boolean isInUse)
   }
 
   /** Returns the entries that a stage with {@code placement} runs on. */
-  public List<Entry> selectEntries(Placement.Shards placement) {
+  public List<Entry> selectEntries(StagePlacement.Shards placement) {
     Set<Integer> buckets = placement.buckets();
     TreeSet<Integer> sortedBuckets = buckets == null ? null : new TreeSet<>(buckets);
     Map<BucketRange, TimeRange> timesByHotBucket = new HashMap<>();
@@ -94,7 +94,7 @@ public record ShardLayout(List<Entry> entries, BucketRing ring, boolean isInUse)
             case WHOLE_BUCKETS -> shard.stripeIndex() == 0;
           }) {
         selected.add(
-            placement.selection() == Placement.Selection.WHOLE_BUCKETS
+            placement.selection() == StagePlacement.Selection.WHOLE_BUCKETS
                 ? entry.withShard(Shard.of(shard.buckets()))
                 : entry);
       }
@@ -102,11 +102,11 @@ public record ShardLayout(List<Entry> entries, BucketRing ring, boolean isInUse)
     return selected;
   }
 
-  String encode() {
+  public String encode() {
     return Base64.getEncoder().encodeToString(Zstd.compress(Json.encode(this), 9));
   }
 
-  static ShardLayout decode(String text) {
+  public static ShardLayout decode(String text) {
     return Json.decode(Zstd.decompress(Base64.getDecoder().decode(text)), ShardLayout.class);
   }
 }

@@ -1,2 +1,2 @@
-/** Assigns shards to query nodes, and balances them by measured load. */
+/** The stored assignment of a table's shards to query nodes. It affects speed only. */
 package io.loglake.query.layout;

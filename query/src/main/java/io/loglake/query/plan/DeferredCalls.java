@@ -70,10 +70,10 @@ final class DeferredCalls {
   /**
    * Returns null unless {@code sort} is such a top-N with a call to defer.
    *
-   * @param distributor gives the relation of the aggregate's input
+   * @param distributor gives the builder of the aggregate's input
    */
   static @Nullable DeferredCalls tryMatch(
-      PlanNode.Sort sort, Function<PlanNode, Relation> distributor) {
+      PlanNode.Sort sort, Function<PlanNode, StageBuilder> distributor) {
     PlanNode node = sort.input();
     while (node instanceof PlanNode.Filter || node instanceof PlanNode.Project) {
       node = node.getChildren().getFirst();
@@ -83,7 +83,7 @@ final class DeferredCalls {
         || !readsTableRows(aggregate.input())) {
       return null;
     }
-    Relation input = distributor.apply(aggregate.input());
+    StageBuilder input = distributor.apply(aggregate.input());
     if (input.isPartitionedBy(aggregate.groupColumns())
         || !GroupRestriction.canRestrict(
             (PlanNode.Aggregate) aggregate.withChildren(List.of(input.plan())))) {

@@ -37,24 +37,24 @@ public final class Fragmenter {
 
   private final CatalogSnapshot snapshot;
   private final List<List<Batch>> constantInputs;
-  private final StageBuilder builder;
+  private final StageFactory factory;
   private final JoinFragmenter joinFragmenter;
   private final TopGroupsMatcher topGroups = new TopGroupsMatcher();
   private final StageEvaluator evaluator;
 
-  /** The relations of the nodes that several plans read. */
-  private final Map<PlanNode, Relation> relationBySharedNode = new IdentityHashMap<>();
+  /** The builders of the nodes that several plans read. */
+  private final Map<PlanNode, StageBuilder> builderBySharedNode = new IdentityHashMap<>();
 
   private Fragmenter(
       CatalogSnapshot snapshot,
       List<List<Batch>> constantInputs,
       StageEvaluator evaluator,
-      Predicate<Placement.Shards> hasStripes) {
+      Predicate<StagePlacement.Shards> hasStripes) {
     this.snapshot = snapshot;
     this.evaluator = evaluator;
     this.constantInputs = constantInputs;
-    builder = new StageBuilder(constantInputs.size(), evaluator, hasStripes);
-    joinFragmenter = new JoinFragmenter(builder, evaluator::canBroadcast);
+    factory = new StageFactory(constantInputs.size(), evaluator, hasStripes);
+    joinFragmenter = new JoinFragmenter(factory, evaluator::canBroadcast);
   }
 
   /**
@@ -66,10 +66,10 @@ public final class Fragmenter {
       PlanExecutor.Request request,
       CatalogSnapshot snapshot,
       StageEvaluator evaluator,
-      Predicate<Placement.Shards> hasStripes) {
+      Predicate<StagePlacement.Shards> hasStripes) {
     Fragmenter fragmenter = new Fragmenter(snapshot, request.inputs(), evaluator, hasStripes);
-    Relation root = fragmenter.builder.gather(fragmenter.distribute(request.plan()));
-    return fragmenter.builder.createStages(root).getFirst();
+    StageBuilder root = fragmenter.factory.gather(fragmenter.distribute(request.plan()));
+    return fragmenter.factory.createStages(root).getFirst();
   }
 
   /**
@@ -94,16 +94,16 @@ public final class Fragmenter {
         && node.getChildren().stream().allMatch(child -> isLookup(child, snapshot));
   }
 
-  private Relation distribute(PlanNode node) {
-    if (relationBySharedNode.get(node) instanceof Relation shared) {
+  private StageBuilder distribute(PlanNode node) {
+    if (builderBySharedNode.get(node) instanceof StageBuilder shared) {
       return shared;
     }
     return switch (node) {
       case PlanNode.TableScan scan -> distributeScan(scan, null);
       case PlanNode.Input input ->
-          new Relation(
+          new StageBuilder(
               input,
-              new Placement.Coordinator(),
+              new StagePlacement.Coordinator(),
               Map.of(input.inputId(), new StageInput.Constant(constantInputs.get(input.inputId()))),
               null,
               false);
@@ -131,41 +131,41 @@ public final class Fragmenter {
     };
   }
 
-  private Relation distributeOnce(PlanNode node) {
-    Relation relation = distribute(node);
-    relationBySharedNode.put(node, relation);
-    return relation;
+  private StageBuilder distributeOnce(PlanNode node) {
+    StageBuilder builder = distribute(node);
+    builderBySharedNode.put(node, builder);
+    return builder;
   }
 
-  private Relation distributeInTwoScans(DeferredCalls calls) {
-    List<Stage> stages = builder.createStages(distribute(calls.createWinnerPlan()));
-    Relation winners = builder.gather(stages);
-    relationBySharedNode.put(winners.plan(), winners);
+  private StageBuilder distributeInTwoScans(DeferredCalls calls) {
+    List<Stage> stages = factory.createStages(distribute(calls.createWinnerPlan()));
+    StageBuilder winners = factory.gather(stages);
+    builderBySharedNode.put(winners.plan(), winners);
     return distribute(
         calls.createResultPlan(
             winners.plan(), evaluator.readRows(stages.getFirst()).orElse(List.of())));
   }
 
-  private Relation distributeScan(PlanNode.TableScan scan, @Nullable Expression predicate) {
+  private StageBuilder distributeScan(PlanNode.TableScan scan, @Nullable Expression predicate) {
     TableSnapshot table = snapshot.findTable(scan.tableId()).orElseThrow();
     TableSchema schema = table.getDefinition().schema();
     ScanPredicates predicates = ScanPredicates.extract(schema, scan.columns(), predicate);
-    return new Relation(
+    return new StageBuilder(
         scan,
-        new Placement.Shards(
-            table, predicates.getBuckets(), predicates.times(), Placement.Selection.ALL),
+        new StagePlacement.Shards(
+            table, predicates.getBuckets(), predicates.times(), StagePlacement.Selection.ALL),
         Map.of(),
-        List.of(StageBuilder.findKeyColumns(scan, schema)),
+        List.of(StageFactory.findKeyColumns(scan, schema)),
         false);
   }
 
-  private Relation partitionBy(Relation relation, List<Integer> columns) {
-    return relation.isPartitionedBy(columns)
-        ? relation.requireWholeKeys()
-        : builder.repartition(builder.createStages(relation), columns);
+  private StageBuilder partitionBy(StageBuilder builder, List<Integer> columns) {
+    return builder.isPartitionedBy(columns)
+        ? builder.requireWholeKeys()
+        : factory.repartition(factory.createStages(builder), columns);
   }
 
-  private Relation distributeAggregate(PlanNode.Aggregate aggregate, Relation input) {
+  private StageBuilder distributeAggregate(PlanNode.Aggregate aggregate, StageBuilder input) {
     Optional<AggregateSplit> split =
         input.isPartitionedBy(aggregate.groupColumns())
             ? Optional.empty()
@@ -185,9 +185,9 @@ public final class Fragmenter {
         && KeylessFunnel.isFunnelByUnit(aggregate)
         && split.get().isFinishRowWise()) {
       // A unit such as a session nearly always has one state, so combining would only rehash it.
-      Relation states =
-          builder.repartition(
-              builder.createStages(input, Fragment.of(split.get().getPartial())),
+      StageBuilder states =
+          factory.repartition(
+              factory.createStages(input, Fragment.of(split.get().getPartial())),
               split.get().getGroupColumns());
       return states.replacePlan(split.get().createFinish(states.plan()));
     }
@@ -197,8 +197,8 @@ public final class Fragmenter {
     return distributeSplit(split.get(), partialStages);
   }
 
-  private Relation distributeOverFunnel(PlanNode.Aggregate aggregate, KeylessFunnel funnel) {
-    Relation rows = distribute(funnel.getFunnel().input());
+  private StageBuilder distributeOverFunnel(PlanNode.Aggregate aggregate, KeylessFunnel funnel) {
+    StageBuilder rows = distribute(funnel.getFunnel().input());
     PlanNode.Aggregate outer =
         funnel.canAddKey(rows) ? funnel.removeRedundantDistinct(aggregate) : aggregate;
     List<List<@Nullable Object>> shared =
@@ -214,15 +214,15 @@ public final class Fragmenter {
     }
     Expression isShared = funnel.matchIdentifiers(shared);
     List<Stage> partialStages = new ArrayList<>();
-    Relation sharedRows = rows.replacePlan(new PlanNode.Filter(rows.plan(), isShared));
-    Relation otherRows =
+    StageBuilder sharedRows = rows.replacePlan(new PlanNode.Filter(rows.plan(), isShared));
+    StageBuilder otherRows =
         rows.replacePlan(
             new PlanNode.Filter(rows.plan(), GroupPredicates.createComplement(isShared)));
-    for (Relation units :
+    for (StageBuilder units :
         List.of(
             distributeAggregate(funnel.getFunnel(), sharedRows),
             funnel.computeOnShards(otherRows))) {
-      Relation input = funnel.appendOperators(units);
+      StageBuilder input = funnel.appendOperators(units);
       partialStages.addAll(
           createPartialStages(
               AggregateSplitter.split(
@@ -235,36 +235,37 @@ public final class Fragmenter {
     return distributeSplit(split, partialStages);
   }
 
-  private List<List<@Nullable Object>> findSharedIdentifiers(KeylessFunnel funnel, Relation rows) {
-    Relation identifiers = funnel.listIdentifiers(rows);
-    Relation partitions =
-        builder.repartition(
-            builder.createStages(identifiers),
+  private List<List<@Nullable Object>> findSharedIdentifiers(
+      KeylessFunnel funnel, StageBuilder rows) {
+    StageBuilder identifiers = funnel.listIdentifiers(rows);
+    StageBuilder partitions =
+        factory.repartition(
+            factory.createStages(identifiers),
             IntStream.range(0, identifiers.plan().getOutputTypes().size()).boxed().toList());
     PlanNode.Sort shared = funnel.selectSharedIdentifiers(partitions.plan());
-    return builder.readRows(distributeSort(shared, partitions.replacePlan(shared.input())));
+    return factory.readRows(distributeSort(shared, partitions.replacePlan(shared.input())));
   }
 
-  private List<Stage> createPartialStages(AggregateSplit split, Relation input) {
-    return builder.createStages(input, StageBuilder.createPartialFragment(split));
+  private List<Stage> createPartialStages(AggregateSplit split, StageBuilder input) {
+    return factory.createStages(input, StageFactory.createPartialFragment(split));
   }
 
-  private Relation distributeSplit(AggregateSplit split, List<Stage> partialStages) {
-    Relation partialRows = builder.repartition(partialStages, split.getGroupColumns());
-    Relation combined = partialRows.replacePlan(split.createCombine(partialRows.plan()));
+  private StageBuilder distributeSplit(AggregateSplit split, List<Stage> partialStages) {
+    StageBuilder partialRows = factory.repartition(partialStages, split.getGroupColumns());
+    StageBuilder combined = partialRows.replacePlan(split.createCombine(partialRows.plan()));
     if (!split.isFinishRowWise() && !combined.isOnCoordinator()) {
       Optional<AggregateSplit> finishSplit = split.splitFinish(combined.plan());
       if (finishSplit.isPresent()) {
         return distributeSplit(finishSplit.get(), createPartialStages(finishSplit.get(), combined));
       }
-      combined = builder.gather(combined);
+      combined = factory.gather(combined);
     }
     return combined.replacePlan(split.createFinish(combined.plan()));
   }
 
-  private Relation distributeSort(PlanNode.Sort sort, Relation input) {
+  private StageBuilder distributeSort(PlanNode.Sort sort, StageBuilder input) {
     if (input.isOnCoordinator() || sort.limit() < 0) {
-      return builder.gather(input).append(sort);
+      return factory.gather(input).append(sort);
     }
     long rowCount = LongMath.saturatedAdd(sort.offset(), sort.limit());
     PlanNode plan = new PlanNode.Sort(input.plan(), sort.keys(), 0, rowCount);
@@ -275,31 +276,31 @@ public final class Fragmenter {
                 plan,
                 plan.withChildren(List.of(Fragment.createCombineInput(plan))),
                 Long.MAX_VALUE);
-    return builder.gather(builder.createStages(input, fragment)).append(sort);
+    return factory.gather(factory.createStages(input, fragment)).append(sort);
   }
 
   /** Lets a top-N of groups skip the groups that cannot be in its result. */
-  private Relation pruneGroups(PlanNode.Sort sort, Relation sorted) {
-    Placement.TopGroups placement = topGroups.tryMatch(sort);
+  private StageBuilder pruneGroups(PlanNode.Sort sort, StageBuilder sorted) {
+    StagePlacement.TopGroups placement = topGroups.tryMatch(sort);
     return placement == null
         ? sorted
-        : builder.gather(
+        : factory.gather(
             List.of(new Stage(Fragment.of(sorted.plan()), placement, sorted.inputs())));
   }
 
-  private Relation distributeUnion(List<Relation> branches) {
+  private StageBuilder distributeUnion(List<StageBuilder> branches) {
     boolean isOnShards =
-        branches.stream().allMatch(branch -> branch.placement() instanceof Placement.Shards);
-    List<Relation> children =
-        isOnShards ? branches : branches.stream().map(builder::gather).toList();
+        branches.stream().allMatch(branch -> branch.placement() instanceof StagePlacement.Shards);
+    List<StageBuilder> children =
+        isOnShards ? branches : branches.stream().map(factory::gather).toList();
     Map<Integer, StageInput> inputs = new HashMap<>();
     Set<Integer> keyColumns = new HashSet<>(children.getFirst().getDisjointColumns());
-    Placement placement = children.getFirst().placement();
-    for (Relation child : children) {
+    StagePlacement placement = children.getFirst().placement();
+    for (StageBuilder child : children) {
       inputs.putAll(child.inputs());
       keyColumns.retainAll(child.getDisjointColumns());
-      if (placement instanceof Placement.Shards first
-          && child.placement() instanceof Placement.Shards second) {
+      if (placement instanceof StagePlacement.Shards first
+          && child.placement() instanceof StagePlacement.Shards second) {
         Set<Integer> firstBuckets = first.buckets();
         Set<Integer> secondBuckets = second.buckets();
         placement =
@@ -312,23 +313,23 @@ public final class Fragmenter {
                         .collect(Collectors.toSet()));
       }
     }
-    return new Relation(
-        new PlanNode.UnionAll(children.stream().map(Relation::plan).toList()),
+    return new StageBuilder(
+        new PlanNode.UnionAll(children.stream().map(StageBuilder::plan).toList()),
         placement,
         inputs,
         List.of(keyColumns),
-        children.stream().anyMatch(Relation::needsWholeKeys));
+        children.stream().anyMatch(StageBuilder::needsWholeKeys));
   }
 
   /** Places a fragment that reads two tables on the shards of the larger one. */
-  static Placement mergePlacements(
-      Placement.Shards first, Placement.Shards second, @Nullable Set<Integer> buckets) {
-    return new Placement.Shards(
+  static StagePlacement mergePlacements(
+      StagePlacement.Shards first, StagePlacement.Shards second, @Nullable Set<Integer> buckets) {
+    return new StagePlacement.Shards(
         first.table().getRowCount() >= second.table().getRowCount()
             ? first.table()
             : second.table(),
         buckets,
         TimeRange.ALL,
-        Placement.Selection.ALL);
+        StagePlacement.Selection.ALL);
   }
 }

@@ -62,7 +62,7 @@ final class FunnelBounds {
    */
   static @Nullable FunnelBounds tryMatch(PlanNode.Aggregate aggregate, Set<Integer> keyColumns) {
     Set<Integer> keyPositions =
-        Relation.findIndexes(aggregate.groupColumns(), keyColumns::contains);
+        StageBuilder.findIndexes(aggregate.groupColumns(), keyColumns::contains);
     boolean hasPlainGroups =
         aggregate.getOutputTypes().stream()
             .limit(aggregate.groupColumns().size())

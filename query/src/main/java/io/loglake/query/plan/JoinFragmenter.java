@@ -12,20 +12,20 @@ import java.util.stream.IntStream;
 
 /** Chooses between a co-located, a broadcast and a partitioned join. */
 final class JoinFragmenter {
-  private final StageBuilder builder;
+  private final StageFactory factory;
   private final Predicate<List<Stage>> canBroadcast;
 
-  JoinFragmenter(StageBuilder builder, Predicate<List<Stage>> canBroadcast) {
-    this.builder = builder;
+  JoinFragmenter(StageFactory factory, Predicate<List<Stage>> canBroadcast) {
+    this.factory = factory;
     this.canBroadcast = canBroadcast;
   }
 
-  Relation distributeJoin(Join join, Relation left, Relation right) {
+  StageBuilder distributeJoin(Join join, StageBuilder left, StageBuilder right) {
     if (left.isOnCoordinator() && right.isOnCoordinator()) {
       return createJoin(join, left, right, left.placement(), false);
     }
-    if (left.placement() instanceof Placement.Shards leftShards
-        && right.placement() instanceof Placement.Shards rightShards
+    if (left.placement() instanceof StagePlacement.Shards leftShards
+        && right.placement() instanceof StagePlacement.Shards rightShards
         && joinsOnKeys(join, left, right)) {
       Set<Integer> buckets =
           keepsUnmatchedRight(join)
@@ -38,22 +38,26 @@ final class JoinFragmenter {
     }
     if (join.leftKeys().isEmpty() && (left.isOnCoordinator() || keepsUnmatchedRight(join))) {
       return createJoin(
-          join, builder.gather(left), builder.gather(right), new Placement.Coordinator(), false);
+          join,
+          factory.gather(left),
+          factory.gather(right),
+          new StagePlacement.Coordinator(),
+          false);
     }
     if (left.isOnCoordinator() && !keepsUnmatchedRight(join)) {
       // Only the right rows that match a left row need to leave their shard.
-      List<Stage> leftStages = builder.createStages(left);
+      List<Stage> leftStages = factory.createStages(left);
       Join semiJoin =
           new Join(
               JoinType.SEMI, right.plan(), left.plan(), join.rightKeys(), join.leftKeys(), null);
-      Relation matches =
+      StageBuilder matches =
           canBroadcast.test(leftStages) ? createBroadcastJoin(semiJoin, right, leftStages) : right;
-      return createPartitionedJoin(join, leftStages, builder.createStages(matches));
+      return createPartitionedJoin(join, leftStages, factory.createStages(matches));
     }
-    List<Stage> rightStages = builder.createStages(right);
+    List<Stage> rightStages = factory.createStages(right);
     PlanNode inlined =
-        left.placement() instanceof Placement.Shards
-            ? builder.tryInlineJoin(join, left.plan(), () -> rightStages)
+        left.placement() instanceof StagePlacement.Shards
+            ? factory.tryInlineJoin(join, left.plan(), () -> rightStages)
             : null;
     if (inlined != null) {
       return left.replacePlan(inlined);
@@ -61,27 +65,31 @@ final class JoinFragmenter {
     return !keepsUnmatchedRight(join)
             && (canBroadcast.test(rightStages) || join.leftKeys().isEmpty())
         ? createBroadcastJoin(join, left, rightStages)
-        : createPartitionedJoin(join, builder.createStages(left), rightStages);
+        : createPartitionedJoin(join, factory.createStages(left), rightStages);
   }
 
-  private Relation createBroadcastJoin(Join join, Relation left, List<Stage> rightStages) {
-    return createJoin(join, left, builder.gather(rightStages), left.placement(), false);
+  private StageBuilder createBroadcastJoin(Join join, StageBuilder left, List<Stage> rightStages) {
+    return createJoin(join, left, factory.gather(rightStages), left.placement(), false);
   }
 
-  private Relation createPartitionedJoin(
+  private StageBuilder createPartitionedJoin(
       Join join, List<Stage> leftStages, List<Stage> rightStages) {
     return createJoin(
         join,
-        builder.repartition(leftStages, join.leftKeys()),
-        builder.repartition(rightStages, join.rightKeys()),
-        new Placement.HashPartitions(),
+        factory.repartition(leftStages, join.leftKeys()),
+        factory.repartition(rightStages, join.rightKeys()),
+        new StagePlacement.HashPartitions(),
         false);
   }
 
-  private static Relation createJoin(
-      Join join, Relation left, Relation right, Placement placement, boolean needsWholeKeys) {
+  private static StageBuilder createJoin(
+      Join join,
+      StageBuilder left,
+      StageBuilder right,
+      StagePlacement placement,
+      boolean needsWholeKeys) {
 
-    return new Relation(
+    return new StageBuilder(
         join.withChildren(List.of(left.plan(), right.plan())),
         placement,
         left.mergeInputs(right),
@@ -104,7 +112,7 @@ final class JoinFragmenter {
     return columns;
   }
 
-  private static boolean joinsOnKeys(Join join, Relation left, Relation right) {
+  private static boolean joinsOnKeys(Join join, StageBuilder left, StageBuilder right) {
     return IntStream.range(0, join.leftKeys().size())
         .anyMatch(
             index ->

@@ -27,7 +27,7 @@ final class KeylessFunnel {
   /**
    * With more shared identifiers, their predicate would be too large, and all events are merged.
    */
-  static final int MAX_SHARED_COUNT = StageBuilder.MAX_INLINED_ROW_COUNT;
+  static final int MAX_SHARED_COUNT = StageFactory.MAX_INLINED_ROW_COUNT;
 
   private final PlanNode.Aggregate funnel;
 
@@ -70,7 +70,7 @@ final class KeylessFunnel {
   private static Set<Integer> findCopies(List<PlanNode> operators, int column) {
     Set<Integer> copies = Set.of(column);
     for (PlanNode operator : operators) {
-      copies = Relation.mapColumns(operator, copies);
+      copies = StageBuilder.mapColumns(operator, copies);
     }
     return copies;
   }
@@ -118,14 +118,14 @@ final class KeylessFunnel {
   }
 
   /** Returns whether the other methods apply to {@code rows}, the funnel's input. */
-  boolean canAddKey(Relation rows) {
-    return rows.placement() instanceof Placement.Shards shards
+  boolean canAddKey(StageBuilder rows) {
+    return rows.placement() instanceof StagePlacement.Shards shards
         && !rows.isPartitionedBy(funnel.groupColumns())
         && isScanOfTable(rows.plan(), shards.getTableId());
   }
 
   /** Returns each identifier once for each of its keys. */
-  Relation listIdentifiers(Relation rows) {
+  StageBuilder listIdentifiers(StageBuilder rows) {
     TableSchema schema = getSchema(rows);
     PlanNode input =
         appendColumn(
@@ -193,7 +193,7 @@ final class KeylessFunnel {
   }
 
   /** Returns the funnel's output for {@code rows} that have no shared identifier. */
-  Relation computeOnShards(Relation rows) {
+  StageBuilder computeOnShards(StageBuilder rows) {
     TableSchema schema = getSchema(rows);
     List<Integer> groupColumns = new ArrayList<>(funnel.groupColumns());
     groupColumns.add(rows.plan().getOutputTypes().size());
@@ -209,7 +209,7 @@ final class KeylessFunnel {
   }
 
   /** Returns the input of the outer aggregate for some of the funnel's output. */
-  Relation appendOperators(Relation units) {
+  StageBuilder appendOperators(StageBuilder units) {
     for (PlanNode operator : operators) {
       units = units.append(operator);
     }
@@ -221,12 +221,12 @@ final class KeylessFunnel {
     return identifierPositions.stream().map(funnel.groupColumns()::get).map(columns::get).toList();
   }
 
-  private static Relation placeOnShards(PlanNode plan, Relation rows) {
-    return new Relation(plan, rows.placement(), rows.inputs(), null, true);
+  private static StageBuilder placeOnShards(PlanNode plan, StageBuilder rows) {
+    return new StageBuilder(plan, rows.placement(), rows.inputs(), null, true);
   }
 
-  private static TableSchema getSchema(Relation rows) {
-    return ((Placement.Shards) rows.placement()).table().getDefinition().schema();
+  private static TableSchema getSchema(StageBuilder rows) {
+    return ((StagePlacement.Shards) rows.placement()).table().getDefinition().schema();
   }
 
   /**

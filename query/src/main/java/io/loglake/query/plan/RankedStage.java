@@ -58,7 +58,7 @@ public record RankedStage(Stage stage, Ranking ranking, boolean isPlainOrder) {
         Fragment.of(
             new PlanNode.Aggregate(
                 new PlanNode.Input(0, keys.getOutputTypes()), List.of(), List.of(count))),
-        new Placement.Coordinator(),
+        new StagePlacement.Coordinator(),
         Map.of(
             0,
             new StageInput.Complete(

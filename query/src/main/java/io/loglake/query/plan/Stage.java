@@ -10,10 +10,10 @@ import java.util.Map;
  */
 public final class Stage {
   private final Fragment fragment;
-  private final Placement placement;
+  private final StagePlacement placement;
   private final Map<Integer, StageInput> inputs;
 
-  Stage(Fragment fragment, Placement placement, Map<Integer, StageInput> inputs) {
+  Stage(Fragment fragment, StagePlacement placement, Map<Integer, StageInput> inputs) {
     this.fragment = fragment;
     this.placement = placement;
     this.inputs = Map.copyOf(inputs);
@@ -29,7 +29,7 @@ public final class Stage {
     return fragment;
   }
 
-  public Placement getPlacement() {
+  public StagePlacement getPlacement() {
     return placement;
   }
 

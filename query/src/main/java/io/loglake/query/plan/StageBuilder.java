@@ -1,133 +1,101 @@
 package io.loglake.query.plan;
 
-import io.loglake.core.table.TableSchema;
-import io.loglake.core.type.DataType;
-import io.loglake.core.vector.Batch;
-import io.loglake.core.vector.Vectors;
-import io.loglake.engine.AggregateSplit;
-import io.loglake.engine.plan.JoinInliner;
+import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
-import io.loglake.query.plan.Placement.Selection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Closes relations into stages and opens relations over their outputs. */
-final class StageBuilder {
-  /** Each task decodes the rows of an inlined join, and hashes them once per expression. */
-  static final int MAX_INLINED_ROW_COUNT = 65_536;
-
-  private static final long MAX_INLINED_BYTES = 4 << 20;
-
-  private final StageEvaluator evaluator;
-  private final Predicate<Placement.Shards> hasStripes;
-  private int nextInputId;
-
-  StageBuilder(int firstInputId, StageEvaluator evaluator, Predicate<Placement.Shards> hasStripes) {
-    nextInputId = firstInputId;
-    this.evaluator = evaluator;
-    this.hasStripes = hasStripes;
+/**
+ * A stage under construction.
+ *
+ * @param keys per partitioning key, the output columns that equal it; null if there is no such key
+ * @param needsWholeKeys whether {@code plan} relies on seeing all rows of a bucket key together
+ */
+record StageBuilder(
+    PlanNode plan,
+    StagePlacement placement,
+    Map<Integer, StageInput> inputs,
+    @Nullable List<Set<Integer>> keys,
+    boolean needsWholeKeys) {
+  boolean isOnCoordinator() {
+    return placement instanceof StagePlacement.Coordinator;
   }
 
-  List<Stage> createStages(Relation relation) {
-    return createStages(relation, Fragment.of(relation.plan()));
+  /** Returns whether rows with equal values of {@code columns} are always processed together. */
+  boolean isPartitionedBy(List<Integer> columns) {
+    return isOnCoordinator()
+        || (keys != null
+            && keys.stream()
+                .noneMatch(equalColumns -> Collections.disjoint(equalColumns, columns)));
   }
 
-  /**
-   * Returns the stages whose concatenated outputs are the rows of {@code fragment} over {@code
-   * relation}.
-   */
-  List<Stage> createStages(Relation relation, Fragment fragment) {
-    if (!(relation.placement() instanceof Placement.Shards shards)
-        || !relation.needsWholeKeys()
-        || !hasStripes.test(select(shards, Selection.ONLY_STRIPES))) {
-      return List.of(new Stage(fragment, relation.placement(), relation.inputs()));
-    }
-    Stage wholeKeys =
-        new Stage(fragment, select(shards, Selection.WITHOUT_STRIPES), relation.inputs());
-    // Only an output without a combine step could be streamed later, so any other may start early.
-    Runnable startWholeKeys =
-        fragment.combinePlan() == null ? () -> {} : () -> evaluator.startStage(wholeKeys);
-    List<Stage> hotKeys =
-        new StripeStages(this, evaluator, select(shards, Selection.ONLY_STRIPES), relation.inputs())
-            .tryCreateStages(fragment, startWholeKeys);
-    return hotKeys != null
-        ? Stream.concat(Stream.of(wholeKeys), hotKeys.stream()).toList()
-        : List.of(new Stage(fragment, select(shards, Selection.WHOLE_BUCKETS), relation.inputs()));
+  /** Returns the columns whose values each occur in one shard or partition only. */
+  Set<Integer> getDisjointColumns() {
+    return keys != null && keys.size() == 1 ? keys.getFirst() : Set.of();
   }
 
-  /**
-   * Returns {@code join} as operators over {@code left} alone, or null. May run the right side's
-   * stages.
-   */
-  @Nullable PlanNode tryInlineJoin(
-      PlanNode.Join join, PlanNode left, Supplier<@Nullable List<Stage>> rightStages) {
-    List<Stage> stages = JoinInliner.isCandidate(join) ? rightStages.get() : null;
-    if (stages == null || evaluator.measureBytes(stages) > MAX_INLINED_BYTES) {
-      return null;
-    }
-    return evaluator
-        .readRows(createStages(gather(stages)).getFirst())
-        .filter(rows -> rows.stream().mapToLong(Batch::rowCount).sum() <= MAX_INLINED_ROW_COUNT)
-        .map(rows -> JoinInliner.tryInline(join, left, rows))
-        .orElse(null);
+  /** Adds the single-input operator {@code node} on top. */
+  StageBuilder append(PlanNode node) {
+    return replacePlan(node.withChildren(List.of(plan)));
   }
 
-  /** Runs {@code relation} and returns its rows, or none in a dry run. */
-  List<List<@Nullable Object>> readRows(Relation relation) {
-    return evaluator.readRows(createStages(gather(relation)).getFirst()).orElse(List.of()).stream()
-        .flatMap(batch -> Vectors.toRows(relation.plan().getOutputTypes(), batch).stream())
-        .toList();
+  /** Replaces the plan by {@code extendedPlan}, a chain of single-input operators above it. */
+  StageBuilder replacePlan(PlanNode extendedPlan) {
+    return new StageBuilder(
+        extendedPlan,
+        placement,
+        inputs,
+        keys == null
+            ? null
+            : keys.stream().map(columns -> traceColumns(extendedPlan, columns)).toList(),
+        needsWholeKeys);
   }
 
-  static Fragment createPartialFragment(AggregateSplit split) {
-    return new Fragment(
-        split.getPartial(),
-        split.createCombine(Fragment.createCombineInput(split.getPartial())),
-        Long.MAX_VALUE);
+  Map<Integer, StageInput> mergeInputs(StageBuilder other) {
+    Map<Integer, StageInput> merged = new HashMap<>(inputs);
+    merged.putAll(other.inputs);
+    return merged;
   }
 
-  Relation gather(Relation relation) {
-    return relation.isOnCoordinator() ? relation : gather(createStages(relation));
+  StageBuilder requireWholeKeys() {
+    return new StageBuilder(plan, placement, inputs, keys, true);
   }
 
-  Relation gather(List<Stage> stages) {
-    return openInput(new StageInput.Complete(stages), new Placement.Coordinator(), null);
+  @SuppressWarnings("ReferenceEquality") // Finds this builder's own plan instance in the chain.
+  private Set<Integer> traceColumns(PlanNode node, Set<Integer> columns) {
+    return node == plan
+        ? columns
+        : mapColumns(node, traceColumns(node.getChildren().getFirst(), columns));
   }
 
   /**
-   * Opens the outputs of {@code stages} partitioned by {@code keyColumns}, or gathered if there is
-   * none.
+   * Returns the output columns of a single-input operator that copy one of {@code inputColumns}.
    */
-  Relation repartition(List<Stage> stages, List<Integer> keyColumns) {
-    return keyColumns.isEmpty()
-        ? gather(stages)
-        : openInput(
-            new StageInput.Partitioned(stages, keyColumns),
-            new Placement.HashPartitions(),
-            keyColumns.stream().map(Set::of).toList());
+  static Set<Integer> mapColumns(PlanNode node, Set<Integer> inputColumns) {
+    return switch (node) {
+      case PlanNode.Project project ->
+          findIndexes(
+              project.expressions(),
+              expression ->
+                  expression instanceof Expression.ColumnReference reference
+                      && inputColumns.contains(reference.index()));
+      case PlanNode.Aggregate aggregate ->
+          findIndexes(aggregate.groupColumns(), inputColumns::contains);
+      default -> inputColumns;
+    };
   }
 
-  /** Returns the output columns of a filtered and projected scan that are the bucket key. */
-  static Set<Integer> findKeyColumns(PlanNode node, TableSchema schema) {
-    return node instanceof PlanNode.TableScan scan
-        ? Relation.findIndexes(scan.columns(), column -> column.fieldId() == schema.bucketFieldId())
-        : Relation.mapColumns(node, findKeyColumns(node.getChildren().getFirst(), schema));
-  }
-
-  private Relation openInput(
-      StageInput input, Placement placement, @Nullable List<Set<Integer>> keys) {
-    int inputId = nextInputId++;
-    List<DataType> types = input.producers().getFirst().getFragment().plan().getOutputTypes();
-    return new Relation(
-        new PlanNode.Input(inputId, types), placement, Map.of(inputId, input), keys, false);
-  }
-
-  private static Placement.Shards select(Placement.Shards shards, Selection selection) {
-    return new Placement.Shards(shards.table(), shards.buckets(), shards.times(), selection);
+  static <T> Set<Integer> findIndexes(List<T> elements, Predicate<T> predicate) {
+    return IntStream.range(0, elements.size())
+        .filter(index -> predicate.test(elements.get(index)))
+        .boxed()
+        .collect(Collectors.toSet());
   }
 }

@@ -39,18 +39,18 @@ public final class StagePrinter {
     return stages.indexOf(stage);
   }
 
-  private static String formatPlacement(Placement placement) {
+  private static String formatPlacement(StagePlacement placement) {
     return switch (placement) {
-      case Placement.Coordinator _ -> "on the coordinator";
-      case Placement.TopGroups _ ->
+      case StagePlacement.Coordinator _ -> "on the coordinator";
+      case StagePlacement.TopGroups _ ->
           "on the coordinator, for the groups that can be in the top rows";
-      case Placement.HashPartitions _ -> "per hash partition";
-      case Placement.Shards(
+      case StagePlacement.HashPartitions _ -> "per hash partition";
+      case StagePlacement.Shards(
               TableSnapshot table,
               Set<Integer> buckets,
               _,
-              Placement.Selection selection) ->
-          (selection == Placement.Selection.ONLY_STRIPES
+              StagePlacement.Selection selection) ->
+          (selection == StagePlacement.Selection.ONLY_STRIPES
                   ? "per hot bucket stripe of "
                   : "per shard of ")
               + table.getDefinition().name()

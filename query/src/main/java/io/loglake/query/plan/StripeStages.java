@@ -21,17 +21,17 @@ import org.jspecify.annotations.Nullable;
 final class StripeStages {
   private static final long MAX_GATHERED_BYTES = 8 << 20;
 
-  private final StageBuilder builder;
+  private final StageFactory factory;
   private final StageEvaluator evaluator;
-  private final Placement.Shards stripes;
+  private final StagePlacement.Shards stripes;
   private final Map<Integer, StageInput> inputs;
 
   StripeStages(
-      StageBuilder builder,
+      StageFactory factory,
       StageEvaluator evaluator,
-      Placement.Shards stripes,
+      StagePlacement.Shards stripes,
       Map<Integer, StageInput> inputs) {
-    this.builder = builder;
+    this.factory = factory;
     this.evaluator = evaluator;
     this.stripes = stripes;
     this.inputs = inputs;
@@ -87,7 +87,7 @@ final class StripeStages {
       beforeWaiting.run();
     }
     // The result that is merged from the stripes replaces the aggregate.
-    Relation merged =
+    StageBuilder merged =
         bounds == null
             ? mergeStripes(aggregate, aggregate.equals(unprojected))
             : mergeFunnels(bounds, plan, aggregate);
@@ -111,7 +111,7 @@ final class StripeStages {
       return null;
     }
     if (node instanceof PlanNode.Join join && !isBroadcast(join)) {
-      return builder.tryInlineJoin(join, input, () -> tryCreateRightStages(join));
+      return factory.tryInlineJoin(join, input, () -> tryCreateRightStages(join));
     }
     children.set(0, input);
     return node.withChildren(children);
@@ -137,7 +137,7 @@ final class StripeStages {
     Stage stage =
         tryCreateStage(
             Fragment.of(
-                new PlanNode.Sort(rows, List.of(), 0, StageBuilder.MAX_INLINED_ROW_COUNT + 1)),
+                new PlanNode.Sort(rows, List.of(), 0, StageFactory.MAX_INLINED_ROW_COUNT + 1)),
             () -> {});
     return stage == null ? null : List.of(stage);
   }
@@ -150,21 +150,22 @@ final class StripeStages {
    * {@code canPartition} allows merging per hash partition of the groups, if no operator above
    * needs whole keys.
    */
-  private Relation mergeStripes(PlanNode.Aggregate aggregate, boolean canPartition) {
+  private StageBuilder mergeStripes(PlanNode.Aggregate aggregate, boolean canPartition) {
     AggregateSplit split = splitForStripes(aggregate, stripes);
-    Relation partialRows =
-        builder.repartition(
-            List.of(new Stage(StageBuilder.createPartialFragment(split), stripes, inputs)),
+    StageBuilder partialRows =
+        factory.repartition(
+            List.of(new Stage(StageFactory.createPartialFragment(split), stripes, inputs)),
             split.getGroupColumns().subList(0, canPartition ? aggregate.groupColumns().size() : 0));
     return partialRows.replacePlan(split.createFinish(split.createCombine(partialRows.plan())));
   }
 
   /** Splits an aggregate over a scan of {@code shards}, whose stripes have few keys each. */
-  static AggregateSplit splitForStripes(PlanNode.Aggregate aggregate, Placement.Shards shards) {
+  static AggregateSplit splitForStripes(
+      PlanNode.Aggregate aggregate, StagePlacement.Shards shards) {
     return AggregateSplitter.split(
             aggregate,
             Set.of(),
-            StageBuilder.findKeyColumns(aggregate.input(), shards.table().getDefinition().schema()))
+            StageFactory.findKeyColumns(aggregate.input(), shards.table().getDefinition().schema()))
         .orElseThrow();
   }
 
@@ -172,7 +173,7 @@ final class StripeStages {
     return PlanNode.isRepeatableScan(aggregate.input())
         ? FunnelBounds.tryMatch(
             aggregate,
-            StageBuilder.findKeyColumns(
+            StageFactory.findKeyColumns(
                 aggregate.input(), stripes.table().getDefinition().schema()))
         : null;
   }
@@ -186,12 +187,13 @@ final class StripeStages {
     return groupsKeysAbove(input, aggregate)
         || !(node instanceof PlanNode.Project
             || node instanceof PlanNode.Filter
-            || StageBuilder.findKeyColumns(input, stripes.table().getDefinition().schema())
+            || StageFactory.findKeyColumns(input, stripes.table().getDefinition().schema())
                 .isEmpty());
   }
 
   /** Many groups, such as the items of a hot key, are merged by hash partition. */
-  private Relation mergeFunnels(FunnelBounds bounds, PlanNode plan, PlanNode.Aggregate aggregate) {
+  private StageBuilder mergeFunnels(
+      FunnelBounds bounds, PlanNode plan, PlanNode.Aggregate aggregate) {
     List<Stage> stripeStages = createStripeStages(bounds);
     int groupColumnCount = aggregate.groupColumns().size();
     boolean dropsGroups =
@@ -216,20 +218,20 @@ final class StripeStages {
     return List.of(new Stage(Fragment.of(bounds.createStripePlan()), stripes, inputs));
   }
 
-  private Relation mergeCalls(
+  private StageBuilder mergeCalls(
       FunnelBounds bounds, List<Stage> stripeStages, boolean isPartitioned) {
-    Relation levels = mergeLevels(bounds, stripeStages, isPartitioned);
+    StageBuilder levels = mergeLevels(bounds, stripeStages, isPartitioned);
     PlanNode.Aggregate side = bounds.tryCreateSideAggregate();
     if (side == null) {
       return levels;
     }
     FunnelBounds sideBounds = tryMatchBounds(side);
 
-    Relation sideRows =
+    StageBuilder sideRows =
         sideBounds == null
             ? mergeStripes(side, isPartitioned)
             : mergeCalls(sideBounds, createStripeStages(sideBounds), isPartitioned);
-    return new Relation(
+    return new StageBuilder(
         bounds.attachSideResults(levels.plan(), sideRows.plan()),
         levels.placement(),
         levels.mergeInputs(sideRows),
@@ -237,24 +239,24 @@ final class StripeStages {
         false);
   }
 
-  private Relation mergeLevels(
+  private StageBuilder mergeLevels(
       FunnelBounds bounds, List<Stage> stripeStages, boolean isPartitioned) {
-    Relation stripeRows =
-        builder.repartition(stripeStages, isPartitioned ? bounds.listGroupColumns() : List.of());
-    Relation merging = stripeRows.replacePlan(bounds.createMergePlan(stripeRows.plan()));
+    StageBuilder stripeRows =
+        factory.repartition(stripeStages, isPartitioned ? bounds.listGroupColumns() : List.of());
+    StageBuilder merging = stripeRows.replacePlan(bounds.createMergePlan(stripeRows.plan()));
     // The coordinator keeps its result for both uses, and partitions merge twice.
-    Relation merged = isPartitioned ? merging : builder.gather(builder.createStages(merging));
+    StageBuilder merged = isPartitioned ? merging : factory.gather(factory.createStages(merging));
     List<List<@Nullable Object>> rows =
-        builder.readRows(merged.replacePlan(bounds.selectUndecidedGroups(merged.plan())));
+        factory.readRows(merged.replacePlan(bounds.selectUndecidedGroups(merged.plan())));
     if (rows.size() > FunnelBounds.MAX_UNDECIDED_COUNT) {
       return mergeStripes(bounds.getFunnel(), isPartitioned);
     }
-    Relation decided = merged.replacePlan(bounds.selectDecidedGroups(merged.plan(), rows));
+    StageBuilder decided = merged.replacePlan(bounds.selectDecidedGroups(merged.plan(), rows));
     if (rows.isEmpty()) {
       return decided;
     }
-    Relation recomputed = mergeStripes(bounds.restrictFunnel(rows), isPartitioned);
-    return new Relation(
+    StageBuilder recomputed = mergeStripes(bounds.restrictFunnel(rows), isPartitioned);
+    return new StageBuilder(
         new PlanNode.UnionAll(List.of(decided.plan(), recomputed.plan())),
         decided.placement(),
         decided.mergeInputs(recomputed),

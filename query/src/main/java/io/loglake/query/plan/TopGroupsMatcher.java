@@ -41,7 +41,7 @@ final class TopGroupsMatcher {
   /**
    * Returns null unless {@code sort} reads a recorded aggregate through filters and projections.
    */
-  Placement.@Nullable TopGroups tryMatch(PlanNode.Sort sort) {
+  StagePlacement.@Nullable TopGroups tryMatch(PlanNode.Sort sort) {
     if (sort.keys().isEmpty() || !sort.keys().getFirst().descending() || !keepsFewRows(sort)) {
       return null;
     }
@@ -71,7 +71,7 @@ final class TopGroupsMatcher {
         || (!node.getChildren().isEmpty() && hasAggregate(node.getChildren().getFirst()));
   }
 
-  private static Placement.@Nullable TopGroups createPlacement(
+  private static StagePlacement.@Nullable TopGroups createPlacement(
       PlanNode.Sort sort, Phases phases, RankedCall call, boolean isPlainOrder) {
     PlanNode.Aggregate partial = (PlanNode.Aggregate) phases.split.getPartial();
     Ranking ranking =
@@ -88,13 +88,14 @@ final class TopGroupsMatcher {
     List<RankedStage> sources = new ArrayList<>();
     for (Stage stage : phases.partialStages) {
       if (!sources.isEmpty()
-          && stage.getPlacement() instanceof Placement.HashPartitions
+          && stage.getPlacement() instanceof StagePlacement.HashPartitions
           && !hasAggregate(partial.input())) {
         // This stage merges the stripes of hot buckets, whose own rows are ranked instead.
         Stage stripes = stage.getInputs().values().iterator().next().producers().getFirst();
         Ranking stripeRanking =
             ranking.tryMapToPartialRows(
-                StripeStages.splitForStripes(partial, (Placement.Shards) stripes.getPlacement()));
+                StripeStages.splitForStripes(
+                    partial, (StagePlacement.Shards) stripes.getPlacement()));
         if (stripeRanking == null) {
           return null;
         }
@@ -103,6 +104,6 @@ final class TopGroupsMatcher {
         sources.add(new RankedStage(stage, ranking, isPlainOrder));
       }
     }
-    return new Placement.TopGroups(sources, sort.keys().getFirst().column(), sort.limit());
+    return new StagePlacement.TopGroups(sources, sort.keys().getFirst().column(), sort.limit());
   }
 }

@@ -119,6 +119,8 @@ class HungSpillDiskTest {
         List.of(),
         List.of(),
         0,
+        0,
+        CostHistory.CostClass.UNKNOWN,
         60_000,
         1 << 20,
         0,

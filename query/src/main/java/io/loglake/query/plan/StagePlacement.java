@@ -8,9 +8,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Where a stage runs. */
-public sealed interface Placement {
+public sealed interface StagePlacement {
   /** Once, on the coordinator. */
-  record Coordinator() implements Placement {}
+  record Coordinator() implements StagePlacement {}
 
   /**
    * Once, on the coordinator, for a plan that ends by keeping {@code limit} rows in descending
@@ -19,10 +19,11 @@ public sealed interface Placement {
    *
    * @param sources the stages that compute the partial results of all groups
    */
-  record TopGroups(List<RankedStage> sources, int sortColumn, long limit) implements Placement {}
+  record TopGroups(List<RankedStage> sources, int sortColumn, long limit)
+      implements StagePlacement {}
 
   /** Once per hash partition of its inputs. Their size decides the partition count at run time. */
-  record HashPartitions() implements Placement {}
+  record HashPartitions() implements StagePlacement {}
 
   /**
    * Once per shard of a table's layout.
@@ -32,7 +33,7 @@ public sealed interface Placement {
    */
   record Shards(
       TableSnapshot table, @Nullable Set<Integer> buckets, TimeRange times, Selection selection)
-      implements Placement {
+      implements StagePlacement {
     public long getTableId() {
       return table.getDefinition().tableId();
     }

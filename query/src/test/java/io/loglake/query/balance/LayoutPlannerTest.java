@@ -1,4 +1,4 @@
-package io.loglake.query.layout;
+package io.loglake.query.balance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,8 +7,9 @@ import io.loglake.core.cluster.BucketRing;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.table.Buckets;
+import io.loglake.query.balance.WorkerStates.State;
+import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.layout.ShardLayout.Entry;
-import io.loglake.query.layout.WorkerStates.State;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,13 +1,13 @@
-package io.loglake.query.layout;
+package io.loglake.query.balance;
 
 import com.google.common.collect.Maps;
 import io.loglake.core.cluster.BucketRing;
 import io.loglake.core.cluster.BucketRing.Member;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Shard;
-import io.loglake.query.layout.ShardBalancer.Assignment;
+import io.loglake.query.balance.ShardBalancer.Assignment;
+import io.loglake.query.balance.WorkerStates.State;
 import io.loglake.query.layout.ShardLayout.Entry;
-import io.loglake.query.layout.WorkerStates.State;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

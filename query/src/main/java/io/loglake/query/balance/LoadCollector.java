@@ -1,4 +1,4 @@
-package io.loglake.query.layout;
+package io.loglake.query.balance;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -8,7 +8,8 @@ import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
-import io.loglake.query.layout.WorkerStates.State;
+import io.loglake.query.balance.WorkerStates.State;
+import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.TableLoad;
 import io.loglake.rpc.RpcClient;

@@ -1,4 +1,4 @@
-package io.loglake.query.layout;
+package io.loglake.query.balance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +8,7 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Shard;
+import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.TableLoad;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.loglake.query.layout;
+package io.loglake.query.balance;
 
 import com.google.common.net.HostAndPort;
 import io.loglake.core.cluster.BucketRing;
@@ -6,6 +6,7 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Shard;
+import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.layout.ShardLayout.Entry;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,4 +1,4 @@
-package io.loglake.query.layout;
+package io.loglake.query.balance;
 
 import java.util.ArrayDeque;
 import java.util.Comparator;

@@ -1,4 +1,4 @@
-package io.loglake.query.layout;
+package io.loglake.query.balance;
 
 import com.google.common.math.LongMath;
 import io.loglake.core.table.BucketRange;

@@ -1,4 +1,4 @@
-package io.loglake.query.layout;
+package io.loglake.query.balance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +13,8 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
 import io.loglake.core.type.DataType;
+import io.loglake.query.layout.LayoutReader;
+import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.TableLoad;
 import io.loglake.rpc.RpcClient;

@@ -1,4 +1,4 @@
-package io.loglake.query.layout;
+package io.loglake.query.balance;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
@@ -10,6 +10,8 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Setting;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.query.layout.LayoutReader;
+import io.loglake.query.layout.ShardLayout;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
 import java.util.HashMap;

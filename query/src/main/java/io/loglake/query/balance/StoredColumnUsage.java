@@ -1,4 +1,4 @@
-package io.loglake.query.layout;
+package io.loglake.query.balance;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
