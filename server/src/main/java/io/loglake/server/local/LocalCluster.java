@@ -26,14 +26,8 @@ import io.loglake.server.local.ClusterLayout.Listener;
 import io.loglake.server.local.ClusterLayout.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpHeaders;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -65,7 +59,6 @@ public final class LocalCluster {
   /** A blob node reports a loss also while the catalog has yet to notice that a peer is down. */
   private static final int NODE_TIMEOUTS_PER_DATA_LOSS = 3;
 
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** Each group needs the later ones to shut down cleanly. */
@@ -183,17 +176,10 @@ public final class LocalCluster {
    */
   public void checkRollingRestart(int compatibilityVersion) {
     Settings settings = getSettings();
-    Predicate<HttpResponse<String>> isIncompatible =
-        response ->
-            !response
-                .headers()
-                .allValues(MonitoringEndpoints.COMPATIBILITY_HEADER)
-                .contains(Integer.toString(compatibilityVersion));
-    try (HttpClient client = createHttpClient(settings)) {
+    try (NodeProbe probe = new NodeProbe(settings)) {
       for (LocalNode node : readLayout().nodes()) {
         if (findProcess(node.id()).isPresent()
-            && Futures.await(
-                matchResponse(client, getHttpUrl(settings, node) + "/ready", isIncompatible))) {
+            && probe.isIncompatible(node, compatibilityVersion)) {
           throw new LogLakeException(
               ErrorCode.FEATURE_NOT_SUPPORTED,
               "Node %s runs a version that cannot be mixed with this one, so no node was restarted. Upgrade with loglake cluster stop --dir %s, then loglake cluster start --dir %s"
@@ -239,13 +225,13 @@ public final class LocalCluster {
         nodeIds.stream().flatMap(id -> findProcess(id).stream()).toList();
     processes.forEach(
         process -> {
-          if (readProcessState(process) == 'T') {
+          if (NodeProcesses.isPaused(process)) {
             process.destroyForcibly();
           } else {
             process.destroy();
           }
         });
-    waitForExit(processes, shutdownTimeout.plusSeconds(30));
+    NodeProcesses.waitForExit(processes, shutdownTimeout.plusSeconds(30));
     killNodes(nodeIds);
   }
 
@@ -254,7 +240,7 @@ public final class LocalCluster {
     List<ProcessHandle> processes =
         nodeIds.stream().flatMap(id -> findProcess(id).stream()).toList();
     processes.forEach(ProcessHandle::destroyForcibly);
-    waitForExit(processes, Duration.ofSeconds(30));
+    NodeProcesses.waitForExit(processes, Duration.ofSeconds(30));
   }
 
   /** Kills every node, including any that another thread is launching. */
@@ -281,12 +267,11 @@ public final class LocalCluster {
   public ClusterStatus getStatus() {
     ClusterLayout layout = readLayout();
     Settings settings = getSettings();
-    try (HttpClient client = createHttpClient(settings)) {
+    try (NodeProbe probe = new NodeProbe(settings)) {
       List<ClusterStatus.NodeStatus> nodes =
-          layout.nodes().stream().map(node -> probeNode(client, settings, node)).toList().stream()
+          layout.nodes().stream().map(node -> probeNode(probe, settings, node)).toList().stream()
               .map(Futures::await)
               .toList();
-      client.shutdownNow();
       List<LocalNode> queryNodes = layout.getNodes(Role.QUERY);
       String kafka =
           layout.getNodes(Role.KAFKA).isEmpty()
@@ -295,19 +280,17 @@ public final class LocalCluster {
       return new ClusterStatus(
           kafka,
           queryNodes.stream().map(node -> getSqlUrl(settings, node)).toList(),
-          queryNodes.stream().map(node -> getHttpUrl(settings, node)).toList(),
+          queryNodes.stream().map(probe::getHttpUrl).toList(),
           nodes);
     }
   }
 
   private CompletableFuture<ClusterStatus.NodeStatus> probeNode(
-      HttpClient client, Settings settings, LocalNode node) {
+      NodeProbe probe, Settings settings, LocalNode node) {
     NodeLauncher launcher = new NodeLauncher(directory, node);
     Optional<ProcessHandle> process = launcher.findProcess();
-    boolean isRunning = process.isPresent() && readProcessState(process.get()) != 'T';
-    return (isRunning
-            ? sendProbe(client, getHttpUrl(settings, node) + "/health", _ -> true)
-            : CompletableFuture.completedFuture(false))
+    boolean isRunning = process.isPresent() && !NodeProcesses.isPaused(process.get());
+    return (isRunning ? probe.checkHealth(node) : CompletableFuture.completedFuture(false))
         .thenApply(
             isUp ->
                 new ClusterStatus.NodeStatus(
@@ -317,7 +300,7 @@ public final class LocalCluster {
                     isUp ? "up" : "down",
                     launcher.getDataDirectory().toString(),
                     node.role() == Role.QUERY ? getSqlUrl(settings, node) : null,
-                    getHttpUrl(settings, node),
+                    probe.getHttpUrl(node),
                     launcher.getLogFile().toString()));
   }
 
@@ -329,7 +312,7 @@ public final class LocalCluster {
       NodeLauncher launcher = new NodeLauncher(directory, node);
       launcher
           .findProcess()
-          .filter(process -> readProcessState(process) != 'T')
+          .filter(process -> !NodeProcesses.isPaused(process))
           .filter(_ -> RestartPlan.canConnect(launcher.readLaunchSettings(), settings))
           .ifPresent(process -> processes.put(node, process));
     }
@@ -341,13 +324,13 @@ public final class LocalCluster {
     Configuration.validate(options.settings());
     Settings settings = readSavedSettings();
     Map<LocalNode, ProcessHandle> processes = findResponsiveProcesses();
-    try (HttpClient client = createHttpClient(settings)) {
+    try (NodeProbe probe = new NodeProbe(settings)) {
       processes
           .entrySet()
           .removeIf(
               entry ->
                   LocalSettings.createOverrides(entry.getKey().role(), options).isEmpty()
-                      || isReady(client, getHttpUrl(settings, entry.getKey()), entry.getValue()));
+                      || probe.isReady(entry.getKey(), entry.getValue()));
     }
     stopNodesInOrder(processes.keySet().stream().map(LocalNode::id).toList());
   }
@@ -436,11 +419,11 @@ public final class LocalCluster {
     Duration dataLossTimeout =
         settings.get(CatalogSettings.NODE_TIMEOUT).multipliedBy(NODE_TIMEOUTS_PER_DATA_LOSS);
     Stopwatch dataLossStopwatch = Stopwatch.createStarted();
-    try (HttpClient client = createHttpClient(settings)) {
+    try (NodeProbe probe = new NodeProbe(settings)) {
       while (!pendingNodes.isEmpty()) {
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         for (LocalNode node : pendingNodes) {
-          if (hasExited(Objects.requireNonNull(processes.get(node)))) {
+          if (NodeProcesses.hasExited(Objects.requireNonNull(processes.get(node)))) {
             if (!launched.containsKey(node)) {
               return false;
             }
@@ -466,22 +449,15 @@ public final class LocalCluster {
         }
         pendingNodes.removeAll(
             pendingNodes.stream()
-                .takeWhile(
-                    node ->
-                        isReady(
-                            client,
-                            getHttpUrl(settings, node),
-                            Objects.requireNonNull(processes.get(node))))
+                .takeWhile(node -> probe.isReady(node, Objects.requireNonNull(processes.get(node))))
                 .collect(Collectors.toSet()));
-        if (!pendingNodes.isEmpty()
-            && needsRestore(client, getHttpUrl(settings, pendingNodes.iterator().next()))) {
+        if (!pendingNodes.isEmpty() && probe.needsRestore(pendingNodes.iterator().next())) {
           throw new LogLakeException(
               ErrorCode.UNAVAILABLE,
               "The catalog is suspended (logs: %s). The nodes keep running; continue with loglake catalog restore --dir %s"
                   .formatted(directory.resolve("logs"), directory));
         }
-        if (pendingNodes.isEmpty()
-            || !reportsDataLoss(client, getHttpUrl(settings, pendingNodes.iterator().next()))) {
+        if (pendingNodes.isEmpty() || !probe.reportsDataLoss(pendingNodes.iterator().next())) {
           dataLossStopwatch.reset().start();
         } else if (dataLossStopwatch.elapsed().compareTo(dataLossTimeout) > 0) {
           throw new LogLakeException(
@@ -493,7 +469,6 @@ public final class LocalCluster {
                       directory.resolve("logs")));
         }
       }
-      client.shutdownNow();
       return true;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -508,97 +483,6 @@ public final class LocalCluster {
     }
     previousBytes.put(node, bytes);
     return true;
-  }
-
-  private static void waitForExit(List<ProcessHandle> processes, Duration timeout) {
-    Instant deadline = Instant.now().plus(timeout);
-    while (Instant.now().isBefore(deadline)
-        && !processes.stream().allMatch(LocalCluster::hasExited)) {
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
-    }
-  }
-
-  private static boolean hasExited(ProcessHandle process) {
-    // A zombie's other threads may still hold its sockets.
-    return !process.isAlive() || (readProcessState(process) == 'Z' && countThreads(process) <= 1);
-  }
-
-  private static int countThreads(ProcessHandle process) {
-    String[] threadIds = Path.of("/proc/" + process.pid(), "task").toFile().list();
-    return threadIds == null ? 0 : threadIds.length;
-  }
-
-  /** Returns the state letter of proc(5): T is paused, Z has exited. */
-  private static char readProcessState(ProcessHandle process) {
-    try {
-      String statistics =
-          Files.readString(Path.of("/proc/" + process.pid(), "stat"), StandardCharsets.ISO_8859_1);
-      return statistics.charAt(statistics.lastIndexOf(')') + 2);
-    } catch (IOException exited) {
-      return 'Z';
-    }
-  }
-
-  private static HttpClient createHttpClient(Settings settings) {
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY);
-    Tls.create(settings).getJdkClientContext().ifPresent(builder::sslContext);
-    return builder.build();
-  }
-
-  private static boolean isReady(HttpClient client, String httpUrl, ProcessHandle process) {
-    return Futures.await(
-        sendProbe(
-            client,
-            httpUrl + "/ready",
-            headers ->
-                headers
-                    .allValues(MonitoringEndpoints.PROCESS_ID_HEADER)
-                    .contains(Long.toString(process.pid()))));
-  }
-
-  private static boolean needsRestore(HttpClient client, String httpUrl) {
-    return Futures.await(
-        matchResponse(
-            client,
-            httpUrl + "/ready",
-            response ->
-                response
-                    .headers()
-                    .firstValue(MonitoringEndpoints.NEEDS_RESTORE_HEADER)
-                    .isPresent()));
-  }
-
-  private static boolean reportsDataLoss(HttpClient client, String httpUrl) {
-    return Futures.await(
-        matchResponse(
-            client,
-            httpUrl + "/ready",
-            response -> response.body().contains(BlobService.DATA_LOSS_REASON)));
-  }
-
-  private static CompletableFuture<Boolean> sendProbe(
-      HttpClient client, String url, Predicate<HttpHeaders> areHeadersExpected) {
-    return matchResponse(
-        client,
-        url,
-        response -> response.statusCode() == 200 && areHeadersExpected.test(response.headers()));
-  }
-
-  private static CompletableFuture<Boolean> matchResponse(
-      HttpClient client, String url, Predicate<HttpResponse<String>> isExpected) {
-    return client
-        .sendAsync(
-            HttpRequest.newBuilder(URI.create(url)).timeout(PROBE_TIMEOUT).build(),
-            HttpResponse.BodyHandlers.ofString())
-        .handle((response, failure) -> failure == null && isExpected.test(response));
-  }
-
-  private static String getHttpUrl(Settings settings, LocalNode node) {
-    return (NodeSettings.isTlsEnabled(settings) ? "https://" : "http://")
-        + node.getAddress(Listener.HTTP);
   }
 
   private static String getSqlUrl(Settings settings, LocalNode node) {

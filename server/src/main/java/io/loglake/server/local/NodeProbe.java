@@ -1,0 +1,95 @@
+package io.loglake.server.local;
+
+import io.loglake.blob.BlobService;
+import io.loglake.core.Futures;
+import io.loglake.core.config.NodeSettings;
+import io.loglake.core.config.Settings;
+import io.loglake.rpc.Tls;
+import io.loglake.server.http.MonitoringEndpoints;
+import io.loglake.server.local.ClusterLayout.Listener;
+import io.loglake.server.local.ClusterLayout.LocalNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Asks the monitoring endpoints of local nodes. Each check is false for a node that does not
+ * answer.
+ */
+final class NodeProbe implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final String urlPrefix;
+  private final HttpClient client;
+
+  NodeProbe(Settings settings) {
+    urlPrefix = NodeSettings.isTlsEnabled(settings) ? "https://" : "http://";
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    Tls.create(settings).getJdkClientContext().ifPresent(builder::sslContext);
+    client = builder.build();
+  }
+
+  String getHttpUrl(LocalNode node) {
+    return urlPrefix + node.getAddress(Listener.HTTP);
+  }
+
+  CompletableFuture<Boolean> checkHealth(LocalNode node) {
+    return matchResponse(node, "/health", response -> response.statusCode() == 200);
+  }
+
+  boolean isReady(LocalNode node, ProcessHandle process) {
+    return matchReadiness(
+        node,
+        response ->
+            response.statusCode() == 200
+                && hasHeader(response, MonitoringEndpoints.PROCESS_ID_HEADER, process.pid()));
+  }
+
+  boolean isIncompatible(LocalNode node, int compatibilityVersion) {
+    return matchReadiness(
+        node,
+        response ->
+            !hasHeader(response, MonitoringEndpoints.COMPATIBILITY_HEADER, compatibilityVersion));
+  }
+
+  boolean needsRestore(LocalNode node) {
+    return matchReadiness(
+        node,
+        response ->
+            response.headers().firstValue(MonitoringEndpoints.NEEDS_RESTORE_HEADER).isPresent());
+  }
+
+  boolean reportsDataLoss(LocalNode node) {
+    return matchReadiness(node, response -> response.body().contains(BlobService.DATA_LOSS_REASON));
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+    client.close();
+  }
+
+  private static boolean hasHeader(HttpResponse<String> response, String name, long value) {
+    return response.headers().allValues(name).contains(Long.toString(value));
+  }
+
+  private boolean matchReadiness(LocalNode node, Predicate<HttpResponse<String>> isExpected) {
+    return Futures.await(matchResponse(node, "/ready", isExpected));
+  }
+
+  private CompletableFuture<Boolean> matchResponse(
+      LocalNode node, String path, Predicate<HttpResponse<String>> isExpected) {
+    return client
+        .sendAsync(
+            HttpRequest.newBuilder(URI.create(getHttpUrl(node) + path)).timeout(TIMEOUT).build(),
+            HttpResponse.BodyHandlers.ofString())
+        .handle((response, failure) -> failure == null && isExpected.test(response));
+  }
+}
