@@ -11,23 +11,28 @@ import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the leader and its latest state in one round trip, by asking all members at once. If a
- * majority, the leader included, knows no later term, then no later leader committed before the
- * read began.
+ * Finds the leader and its latest state in one round trip, by asking the majority that decided the
+ * previous read, and the other members if that fails or is slow. If a majority, the leader
+ * included, knows no later term, then no later leader committed before the read began.
  */
 final class QuorumReader {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(10);
 
   private final List<String> addresses;
   private final MemberRouter rpcClient;
+
+  /** The leader and the fastest other members of the last successful read. */
+  private volatile List<String> quorumAddresses = List.of();
 
   record LeaderUpdate(String leaderAddress, Update update, LeaderClock clock) {}
 
@@ -50,21 +55,38 @@ final class QuorumReader {
   LeaderUpdate readLeader(Position position) {
     byte[] request = CatalogCodec.encode(position);
     var round = new Round();
-    for (String address : addresses) {
+    List<String> firstAddresses = quorumAddresses;
+    Futures.awaitCompletion(callMembers(firstAddresses, request, round), HEDGE_DELAY);
+    if (!round.result.isDone()) {
       var _ =
-          rpcClient
-              .call(address, CatalogProtocol.READ, request, READ_TIMEOUT)
-              .thenApply(reply -> CatalogCodec.decode(reply, ReadReply.class))
-              .whenComplete((reply, failure) -> round.addOutcome(address, reply, failure));
+          callMembers(
+              addresses.stream().filter(address -> !firstAddresses.contains(address)).toList(),
+              request,
+              round);
     }
     LeaderUpdate leader = Futures.await(round.result);
     rpcClient.recordLeader(leader.leaderAddress());
     return leader;
   }
 
+  /** The result completes when {@code round} has the outcomes of all {@code memberAddresses}. */
+  private CompletableFuture<Void> callMembers(
+      List<String> memberAddresses, byte[] request, Round round) {
+    return CompletableFuture.allOf(
+        memberAddresses.stream()
+            .map(
+                address ->
+                    rpcClient
+                        .call(address, CatalogProtocol.READ, request, READ_TIMEOUT)
+                        .thenApply(reply -> CatalogCodec.decode(reply, ReadReply.class))
+                        .whenComplete(
+                            (reply, failure) -> round.addOutcome(address, reply, failure)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   private final class Round {
     final CompletableFuture<LeaderUpdate> result = new CompletableFuture<>();
-    private final Map<String, ReadReply> replies = new HashMap<>();
+    private final Map<String, ReadReply> replies = new LinkedHashMap<>();
     private final List<String> failures = new ArrayList<>();
 
     synchronized void addOutcome(
@@ -77,9 +99,18 @@ final class QuorumReader {
       }
       replies.forEach(
           (leaderAddress, reply) -> {
-            if (reply.leaderUpdate() != null
-                && replies.values().stream().filter(other -> other.term() <= reply.term()).count()
-                    > addresses.size() / 2) {
+            List<String> voterAddresses =
+                replies.entrySet().stream()
+                    .filter(
+                        other ->
+                            !other.getKey().equals(leaderAddress)
+                                && other.getValue().term() <= reply.term())
+                    .map(Map.Entry::getKey)
+                    .limit(addresses.size() / 2)
+                    .toList();
+            if (reply.leaderUpdate() != null && voterAddresses.size() == addresses.size() / 2) {
+              quorumAddresses =
+                  Stream.concat(Stream.of(leaderAddress), voterAddresses.stream()).toList();
               result.complete(
                   new LeaderUpdate(
                       leaderAddress,

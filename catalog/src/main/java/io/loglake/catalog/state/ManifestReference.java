@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * An immutable list of settled files in the object store, with the bounds of those files.
@@ -36,6 +37,22 @@ public record ManifestReference(
         buckets,
         times,
         Set.copyOf(Sets.union(removedIndexes, new HashSet<>(indexes))));
+  }
+
+  /** Passes those of this manifest's {@code entries} that are live and overlap both ranges. */
+  void visitLiveFiles(
+      List<DataFile> entries,
+      BucketRange fileBuckets,
+      TimeRange fileTimes,
+      Consumer<DataFile> consumer) {
+    for (int index = 0; index < entries.size(); index++) {
+      DataFile file = entries.get(index);
+      if (file.buckets().overlaps(fileBuckets)
+          && file.times().overlaps(fileTimes)
+          && isLive(index)) {
+        consumer.accept(file);
+      }
+    }
   }
 
   boolean isLive(int index) {

@@ -309,7 +309,7 @@ public final class TableState implements TableSnapshot {
   /** Passes the path of every live file and manifest to {@code consumer}. Reads all manifests. */
   public void visitObjectPaths(Consumer<String> consumer) {
     visitDirectPaths(consumer);
-    visitSettledFiles(BucketRange.ALL, TimeRange.ALL, file -> consumer.accept(file.path()));
+    visitManifestFiles(BucketRange.ALL, TimeRange.ALL, file -> consumer.accept(file.path()));
   }
 
   /** As {@link #visitObjectPaths}, but skips the unreadable manifests and returns their paths. */
@@ -379,7 +379,11 @@ public final class TableState implements TableSnapshot {
   @Override
   public List<DataFile> findFiles(BucketRange buckets, TimeRange times) {
     List<DataFile> result = new ArrayList<>();
-    visitSettledFiles(buckets, times, result::add);
+    if (times.equals(TimeRange.ALL) && !buckets.equals(BucketRange.ALL) && !manifests.isEmpty()) {
+      result.addAll(manifestStore.listFiles(definition.tableId(), manifests, buckets));
+    } else {
+      visitManifestFiles(buckets, times, result::add);
+    }
     inlineFiles.collectFiles(buckets, times, result);
     return result;
   }
@@ -399,7 +403,7 @@ public final class TableState implements TableSnapshot {
     return positions;
   }
 
-  private void visitSettledFiles(
+  private void visitManifestFiles(
       BucketRange buckets, TimeRange times, Consumer<DataFile> consumer) {
     if (manifests.isEmpty()) {
       return;
@@ -411,15 +415,6 @@ public final class TableState implements TableSnapshot {
                 manifest ->
                     manifest.buckets().overlaps(buckets) && manifest.times().overlaps(times))
             .toList(),
-        (manifest, files) -> {
-          for (int index = 0; index < files.size(); index++) {
-            DataFile file = files.get(index);
-            if (file.buckets().overlaps(buckets)
-                && file.times().overlaps(times)
-                && manifest.isLive(index)) {
-              consumer.accept(file);
-            }
-          }
-        });
+        (manifest, files) -> manifest.visitLiveFiles(files, buckets, times, consumer));
   }
 }
