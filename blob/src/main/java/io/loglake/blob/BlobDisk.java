@@ -6,6 +6,7 @@ import io.loglake.blob.BlobProtocol.ObjectList;
 import io.loglake.blob.BlobProtocol.ReplicaState;
 import io.loglake.blob.BlobProtocol.WritePart;
 import io.loglake.blob.DiskState.Member;
+import io.loglake.core.DurableFiles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -19,7 +20,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -182,7 +182,7 @@ public final class BlobDisk {
 
   /** Needs no atomic write: a damaged line only makes the node wait for that object again. */
   void writeLostPaths(Set<String> paths) throws IOException {
-    ReplicaStore.forceFile(Files.write(lostPathsFile, paths));
+    DurableFiles.forceFile(Files.write(lostPathsFile, paths));
     lostPaths = Set.copyOf(paths);
   }
 
@@ -199,15 +199,11 @@ public final class BlobDisk {
       return;
     }
     byte[] json = Json.encode(state);
-    Path temporaryFile = stateFile.resolveSibling(".disk-state.tmp");
     try {
-      Files.write(
-          temporaryFile,
+      DurableFiles.writeFile(
+          stateFile,
           Bytes.concat(
               json, Ints.toByteArray(BlobProtocol.computeChecksum(ByteBuffer.wrap(json)))));
-      ReplicaStore.forceFile(temporaryFile);
-      Files.move(temporaryFile, stateFile, StandardCopyOption.ATOMIC_MOVE);
-      ReplicaStore.forceFile(store.getObjectDirectory());
       isSaved = true;
       wasEverSaved = true;
     } catch (IOException exception) {

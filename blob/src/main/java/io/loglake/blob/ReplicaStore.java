@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Striped;
 import io.loglake.blob.BlobProtocol.ReadRequest;
 import io.loglake.blob.BlobProtocol.ReplicaState;
 import io.loglake.blob.BlobProtocol.WritePart;
+import io.loglake.core.DurableFiles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ByteRange;
@@ -88,8 +89,8 @@ final class ReplicaStore {
     com.google.common.io.MoreFiles.deleteDirectoryContents(
         uploadDirectory, com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE);
     // A crashed process may have left renames that are visible but not yet durable.
-    forceFile(directory);
-    forceFile(directory.resolve(".."));
+    DurableFiles.forceFile(directory);
+    DurableFiles.forceFile(directory.resolve(".."));
     listObjects("").forEach(object -> addFile(object.path(), object.sizeBytes()));
   }
 
@@ -265,8 +266,8 @@ final class ReplicaStore {
   private void commitUpload(WritePart part, Path uploadFile, Path target) throws IOException {
     Path uploadChecksums = ReplicaFile.getChecksumFile(uploadFile);
     Path targetChecksums = ReplicaFile.getChecksumFile(target);
-    forceFile(uploadFile);
-    forceFile(uploadChecksums);
+    DurableFiles.forceFile(uploadFile);
+    DurableFiles.forceFile(uploadChecksums);
     Lock lock = pathLocks.get(part.path());
     lock.lock();
     try {
@@ -304,7 +305,7 @@ final class ReplicaStore {
     for (Path directory = file.getParent();
         directory != null && directory.startsWith(objectDirectory);
         directory = directory.getParent()) {
-      forceFile(directory);
+      DurableFiles.forceFile(directory);
     }
   }
 
@@ -509,12 +510,6 @@ final class ReplicaStore {
       for (ByteBuffer remaining = bytes.duplicate(); remaining.hasRemaining(); ) {
         channel.write(remaining);
       }
-    }
-  }
-
-  static void forceFile(Path fileOrDirectory) throws IOException {
-    try (FileChannel channel = FileChannel.open(fileOrDirectory)) {
-      channel.force(true);
     }
   }
 }

@@ -2,12 +2,12 @@ package io.loglake.kafka;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.RestoreOptions;
+import io.loglake.core.DurableFiles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.ingest.CheckpointWriter;
 import io.loglake.ingest.VersionedProperty;
-import io.loglake.kafka.log.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

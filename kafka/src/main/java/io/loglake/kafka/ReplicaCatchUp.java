@@ -1,7 +1,7 @@
 package io.loglake.kafka;
 
 import com.google.common.primitives.Ints;
-import io.loglake.kafka.log.DurableFiles;
+import io.loglake.core.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.loglake.catalog.raft;
 
 import com.google.common.io.MoreFiles;
+import io.loglake.core.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -41,12 +41,6 @@ final class RatisDirectory {
     this.logIdFile = groupDirectory.resolve("log-id");
   }
 
-  static void forceToDisk(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
-  }
-
   /** Replaces {@code file} atomically and durably. A failed write keeps the old content. */
   static void replaceFile(File file, byte[] content) throws IOException {
     // Its close() installs the temporary file even after a failed write.
@@ -57,7 +51,7 @@ final class RatisDirectory {
     } finally {
       output.abort();
     }
-    forceToDisk(file.getParentFile().toPath());
+    DurableFiles.forceFile(file.getParentFile().toPath());
   }
 
   /**
@@ -114,14 +108,14 @@ final class RatisDirectory {
 
   /** Ratis renames its vote file and creates log segments without flushing their directory. */
   void forceLogDirectory() throws IOException {
-    forceToDisk(logDirectory);
+    DurableFiles.forceFile(logDirectory);
   }
 
   /** Flushes directories, and the snapshot files that Ratis installs without flushing. */
   void forceStorage() throws IOException {
     for (Path path : MoreFiles.listFiles(snapshotDirectory)) {
       try {
-        forceToDisk(path);
+        DurableFiles.forceFile(path);
       } catch (NoSuchFileException exception) {
         LOGGER.debug("A newer snapshot has replaced the file: path={}", path, exception);
       }
@@ -134,7 +128,7 @@ final class RatisDirectory {
             options.getStorageDirectory(),
             options.dataDirectory(),
             options.dataDirectory().resolve(".."))) {
-      forceToDisk(directory);
+      DurableFiles.forceFile(directory);
     }
   }
 

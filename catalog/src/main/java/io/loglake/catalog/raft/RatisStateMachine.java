@@ -1,5 +1,6 @@
 package io.loglake.catalog.raft;
 
+import io.loglake.core.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -149,7 +150,7 @@ final class RatisStateMachine extends BaseStateMachine {
     try {
       RatisDirectory.replaceFile(file, createImage());
       digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
-      RatisDirectory.forceToDisk(file.getParentFile().toPath());
+      DurableFiles.forceFile(file.getParentFile().toPath());
     } catch (IOException | RuntimeException exception) {
       nextSnapshotNanos = System.nanoTime() + SNAPSHOT_RETRY_DELAY.toNanos();
       Files.deleteIfExists(MD5FileUtil.getDigestFileForFile(file).toPath());

@@ -1,5 +1,6 @@
 package io.loglake.kafka.log;
 
+import io.loglake.core.DurableFiles;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;

@@ -2,6 +2,7 @@ package io.loglake.kafka.log;
 
 import com.google.common.hash.Hashing;
 import io.loglake.catalog.CatalogSettings;
+import io.loglake.core.DurableFiles;
 import io.loglake.core.cluster.NodeContext;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -1,10 +1,9 @@
 package io.loglake.server.config;
 
+import io.loglake.core.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 
@@ -23,7 +22,6 @@ public final class PrivateFiles {
     Path directory = Objects.requireNonNull(file.getParent());
     createDirectory(directory);
     Path temporaryFile = Files.createTempFile(directory, ".", ".partial");
-    Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.replaceFile(Files.writeString(temporaryFile, content), file);
   }
 }
