@@ -59,8 +59,9 @@ class QueryLifecycleTest {
       AtomicBoolean isDropped = new AtomicBoolean();
       cluster.isCallDropped =
           (_, method) -> {
-            isDropped.compareAndSet(false, method.equals(Protocol.RELEASE_QUERY));
-            return method.equals(Protocol.RELEASE_QUERY);
+            boolean isRelease = method.name().equals(Protocol.RELEASE_QUERY.name());
+            isDropped.compareAndSet(false, isRelease);
+            return isRelease;
           };
 
       assertMatchesReference(cluster, EXCHANGE_QUERY);
@@ -178,12 +179,13 @@ class QueryLifecycleTest {
             }
           };
 
+      // The right side is too large to be inlined.
       assertMatchesReference(
           cluster,
-          "SELECT max(length(padding || page)) FROM events JOIN (SELECT min(event_id) AS id, rpad(min(page), 4000000, 'x') AS padding FROM recent) AS wide ON event_id = id");
+          "SELECT max(length(padding || page)) FROM events JOIN (SELECT min(event_id) AS id, rpad(min(page), 5000000, 'x') AS padding FROM recent) AS wide ON event_id = id");
 
       // The rows, their frame and the message that is being sent.
-      assertThat(maxReservedBytes.get()).isGreaterThan(3 * 4_000_000);
+      assertThat(maxReservedBytes.get()).isGreaterThan(3 * 5_000_000);
       cluster.waitUntilMemoryIsFree();
     }
   }

@@ -1,5 +1,7 @@
 package io.loglake.bench.fanout;
 
+import io.loglake.bench.common.EmptyDiskCatalog;
+import io.loglake.blob.BlobDisk;
 import io.loglake.blob.BlobObjectStore;
 import io.loglake.blob.BlobService;
 import io.loglake.catalog.Catalog;
@@ -76,9 +78,9 @@ final class SimulatedScans extends ScanService {
     super.close();
     this.nanosPerBucketMilli = nanosPerBucketMilli;
     this.shardMemoryShare = shardMemoryShare;
-    blobs = BlobService.start(node, catalog, server, rpc);
+    blobs =
+        BlobService.start(node, BlobDisk.open(node), new EmptyDiskCatalog(), catalog, server, rpc);
     store = new BlobObjectStore(catalog, rpc, server.getAddress(), node.meterRegistry());
-    store.attachLocalService(blobs);
   }
 
   /** Writes the files of all buckets. */

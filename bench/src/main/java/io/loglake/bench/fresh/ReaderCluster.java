@@ -1,10 +1,10 @@
 package io.loglake.bench.fresh;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.bench.common.EmptyDiskCatalog;
 import io.loglake.blob.BlobDisk;
 import io.loglake.blob.BlobObjectStore;
 import io.loglake.blob.BlobService;
-import io.loglake.blob.DiskCatalog;
 import io.loglake.core.Futures;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
@@ -39,7 +39,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -47,9 +46,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Three blob nodes, one writer and many readers, each with its own connections. */
 final class ReaderCluster implements AutoCloseable {
@@ -237,28 +234,5 @@ final class ReaderCluster implements AutoCloseable {
   public void close() {
     decoders.close();
     closers.reversed().parallelStream().forEach(Runnable::run);
-  }
-
-  /** The cluster has no catalog, and its disks are used for one start. */
-  private static final class EmptyDiskCatalog implements DiskCatalog {
-    @Override
-    public Set<String> visitRequiredPaths(Consumer<String> visitor) {
-      return Set.of();
-    }
-
-    @Override
-    public Set<String> visitReplacedPaths(Consumer<String> visitor) {
-      return Set.of();
-    }
-
-    @Override
-    public Optional<String> findProperty(String key) {
-      return Optional.empty();
-    }
-
-    @Override
-    public boolean trySetProperty(String key, @Nullable String value) {
-      return true;
-    }
   }
 }
