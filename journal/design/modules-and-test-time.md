@@ -1,0 +1,33 @@
+# Modules, packages and the time of the tests
+
+## Problem
+
+`ingest` had four jobs, and gave Kafka's server jars to all of them. The catalog had 64 classes in one package, so nothing separated its API from its state machine.
+`scripts/test` took 1,213 s on 32 cores: Maven's reactor runs a module's tests only after those of its dependencies, so `catalog`, `ingest` and `server` formed one chain.
+
+## Structure
+
+- `kafka`, `writer` and `importer` use `ingest`, and not each other. Tests that need a writer and a broker are in `writer`, also those of `ingest`'s topic classes.
+- The catalog's root package is its API. `state` uses it, `protocol` and `backup` use `state`, and `client` and `service` use all of these.
+  Three cycles had to go: `DefinitionBatch` became an interface, `Position` left `CatalogProtocol`, and `checkRestorable` moved to `CatalogState`.
+- The cost is visibility: about 200 declarations of the catalog and 80 of the other four modules became public. `ArchitectureTest` limits who may use the catalog's.
+
+What could have changed behaviour without a compiler error:
+
+| Risk | Finding |
+|---|---|
+| Stored type names | Commands and deltas use simple class names, which stayed. |
+| A getter that becomes public becomes a JSON property | `Json.MAPPER` detects no getters. |
+| Maven selects the nearest version of a library | It did: commons-lang3 fell from 3.20.0 to 3.18.0 when commons-compress moved. It is now pinned. Compare `cli/target/classpath.txt` after such a move. |
+| `bin/loglake` builds with `maven.test.skip`, but Maven still resolves test jars | `test-jar.skip` is a property of its own. |
+
+## Test time
+
+Each module's tests now run in a Maven process of their own, five at a time on 32 cores, beside the integration tests. One run, on a machine with other load, took 815 s:
+211 s for the build and the linters, then 596 s for `kafka`, which is the critical path, 509 s for the integration tests and 299 s for `writer`.
+A third fork for `kafka` could gain at most 90 s and would add load, so it was not tried.
+
+The script selects tests by package and name, so `ArchitectureTest` refuses a test that the pattern would miss.
+
+The first version limited the processes with `jobs` and collected their exit codes with `wait`. Bash had discarded one finished job, and a run without a failed test
+exited with 127. Short stub jobs did not show this. `xargs -P` replaced both.
