@@ -162,7 +162,7 @@ class GrowingDictionaryTest {
   }
 
   @Test
-  void countsKeysInTheEngineWhenTheirOrdinalsExceedTheHeapLimit() {
+  void countsKeysInTheEngineWhenTheirOrdinalsExceedTheMemoryLimit() {
     appendRows(100_000, row -> "device-" + row, _ -> "a");
     List<Plans.Measure> keyCount =
         List.of(new Plans.Measure("count", true, List.of(plans.column("user_id")), null));
@@ -171,7 +171,7 @@ class GrowingDictionaryTest {
         Plans.aggregate(plans.scan(List.of()), List.of(plans.column("kind")), keyCount);
     assertThat(hasKernel(groupedPlan)).isTrue();
 
-    table.heapBytes = 20 << 20;
+    table.offHeapBytes = 4 << 20;
     table.restartService();
 
     assertThat(hasKernel(groupedPlan)).isFalse();

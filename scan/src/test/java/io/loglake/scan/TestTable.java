@@ -58,6 +58,9 @@ final class TestTable implements AutoCloseable {
   /** Takes effect at the next {@link #restartService}. */
   long heapBytes = 4L << 30;
 
+  /** Takes effect at the next {@link #restartService}. */
+  long offHeapBytes = 8L << 30;
+
   private final Path directory;
   private final Map<String, String> settings;
   private final AtomicLong nowMillis = new AtomicLong(1_800_000_000_000L);
@@ -129,7 +132,7 @@ final class TestTable implements AutoCloseable {
             new Settings(settings),
             4,
             heapBytes,
-            8L << 30,
+            offHeapBytes,
             time.withZone(ZoneOffset.UTC),
             meters);
     service = new ScanService(node, store);
