@@ -166,9 +166,20 @@ public final class SegmentReader implements AutoCloseable {
 
   /** Divides {@code ranges}, in order, into parts whose text in {@code columns} fits one batch. */
   public List<RowRanges> splitByTextBytes(RowRanges ranges, List<Column> columns) {
+    return splitRangesByTextBytes(
+        ranges,
+        columns.stream()
+            .filter(column -> !column.type().isLongBacked())
+            .map(this::getColumn)
+            .toList());
+  }
+
+  /** As {@link #splitByTextBytes}, for open {@code columns}: opening one again may load it. */
+  public static List<RowRanges> splitRangesByTextBytes(
+      RowRanges ranges, List<CachedColumn> columns) {
     long sizeBytes = 0;
-    for (Column column : columns) {
-      sizeBytes += column.type().isLongBacked() ? 0 : getColumn(column).measureTextBytes(ranges);
+    for (CachedColumn column : columns) {
+      sizeBytes += column.measureTextBytes(ranges);
     }
     int rowCount = ranges.getRowCount();
     if (sizeBytes <= MAX_BATCH_TEXT_BYTES || rowCount == 1) {
@@ -176,7 +187,8 @@ public final class SegmentReader implements AutoCloseable {
     }
     return Stream.of(IntStream.range(0, rowCount / 2), IntStream.range(rowCount / 2, rowCount))
         .map(IntStream::toArray)
-        .flatMap(half -> splitByTextBytes(ranges.selectRows(half, half.length), columns).stream())
+        .flatMap(
+            half -> splitRangesByTextBytes(ranges.selectRows(half, half.length), columns).stream())
         .toList();
   }
 

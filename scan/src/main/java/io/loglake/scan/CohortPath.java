@@ -21,6 +21,7 @@ import io.loglake.scan.filter.Cohort;
 import io.loglake.scan.filter.CohortFilter;
 import io.loglake.scan.filter.ScanFilter;
 import io.loglake.scan.filter.Selection;
+import io.loglake.scan.task.ReleasingStream;
 import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanScope;
 import io.loglake.scan.task.ScanTask;
@@ -64,7 +65,7 @@ final class CohortPath {
             Objects.requireNonNull(JoinInliner.tryInline(join, join.left(), List.of(rows)));
       }
       scope.context().addCount(Counter.PATH_COHORT, 1);
-      return new AccountedStream(execute(leftScope, replaceJoin(node, replacement)), memory);
+      return new ReleasingStream(execute(leftScope, replaceJoin(node, replacement)), memory::close);
     } catch (LogLakeException failure) {
       memory.close();
       if (failure.getErrorCode() != ErrorCode.OUT_OF_MEMORY) {
@@ -189,19 +190,5 @@ final class CohortPath {
                 || node instanceof PlanNode.Join
                 || node instanceof PlanNode.UnionAll)
             && node.getChildren().stream().allMatch(child -> readsOnlyThisTable(scope, child)));
-  }
-
-  private record AccountedStream(BatchStream rows, MemoryAccount memory) implements BatchStream {
-    @Override
-    public @Nullable Batch readBatch() {
-      return rows.readBatch();
-    }
-
-    @Override
-    public void close() {
-      try (memory) {
-        rows.close();
-      }
-    }
   }
 }

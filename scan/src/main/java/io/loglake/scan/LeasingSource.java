@@ -2,10 +2,10 @@ package io.loglake.scan;
 
 import io.loglake.cache.DictionaryLease;
 import io.loglake.cache.TableCache;
-import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.PlanSource;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.task.ReleasingStream;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,25 +18,10 @@ record LeasingSource(TableCache table, Function<DictionaryLease, PlanSource> sou
     BatchStream rows = null;
     try {
       rows = sourceFactory.apply(dictionaries).tryOpen(node);
-      return rows == null ? null : new LeasedStream(rows, dictionaries);
+      return rows == null ? null : new ReleasingStream(rows, dictionaries::close);
     } finally {
       if (rows == null) {
         dictionaries.close();
-      }
-    }
-  }
-
-  private record LeasedStream(BatchStream rows, DictionaryLease dictionaries)
-      implements BatchStream {
-    @Override
-    public @Nullable Batch readBatch() {
-      return rows.readBatch();
-    }
-
-    @Override
-    public void close() {
-      try (dictionaries) {
-        rows.close();
       }
     }
   }

@@ -199,12 +199,14 @@ class GrowingDictionaryTest {
 
   @Test
   void startsAFullDictionaryEmptyAfterARestart() {
-    PlanNode plan = countRows("kind-7");
+    // A text dictionary accepts any values up to 4 MiB.
+    String prefix = "kind-".repeat(20);
+    PlanNode plan = countRows(prefix + 7);
     for (int rowCount : new int[] {10, 70_000}) {
       table.commitChange(
           TableChange.Operation.APPEND,
           List.of(
-              table.writeFile(1, List.of(createRows(rowCount, _ -> "user", row -> "kind-" + row)))),
+              table.writeFile(1, List.of(createRows(rowCount, _ -> "user", row -> prefix + row)))),
           List.of());
       table.service.getCache().setOwnedShards(table.getSnapshot(), List.of(SHARD), List.of());
       for (int round = 0; round < 12; round++) {

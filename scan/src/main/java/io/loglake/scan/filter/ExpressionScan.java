@@ -29,8 +29,8 @@ final class ExpressionScan {
   private final Evaluator predicate;
   private final Function<RowRanges, List<ColumnVector>> decoder;
 
-  /** Divides rows into parts whose text fits one batch. */
-  private final Function<RowRanges, List<RowRanges>> splitter;
+  /** The columns that {@link #decoder} reads, or none if it reads pages. */
+  private final List<CachedColumn> openColumns;
 
   private final int batchRowCount;
 
@@ -51,11 +51,11 @@ final class ExpressionScan {
       SegmentReader reader,
       Evaluator predicate,
       Function<RowRanges, List<ColumnVector>> decoder,
-      Function<RowRanges, List<RowRanges>> splitter,
+      List<CachedColumn> openColumns,
       FixedColumn @Nullable [] fixedColumns) {
     this.predicate = predicate;
     this.decoder = decoder;
-    this.splitter = splitter;
+    this.openColumns = openColumns;
     this.fixedColumns = fixedColumns;
     runs = reader.getRuns();
     boundaries = new RunBoundaries(reader);
@@ -70,7 +70,7 @@ final class ExpressionScan {
             reader,
             predicate,
             ranges -> inputs.stream().map(input -> input.readValues(ranges)).toList(),
-            ranges -> reader.splitByTextBytes(ranges, columns),
+            inputs,
             isDeterministic && inputs.stream().allMatch(FixedColumn.class::isInstance)
                 ? inputs.stream().map(FixedColumn.class::cast).toArray(FixedColumn[]::new)
                 : null);
@@ -83,7 +83,7 @@ final class ExpressionScan {
   static ExpressionScan createOnPages(
       SegmentReader reader, List<Column> columns, Evaluator predicate) {
     return new ExpressionScan(
-        reader, predicate, ranges -> reader.fetchValues(columns, ranges).get(), List::of, null);
+        reader, predicate, ranges -> reader.fetchValues(columns, ranges).get(), List.of(), null);
   }
 
   /** Returns how many rows of any column of a segment to decode at once. */
@@ -157,7 +157,7 @@ final class ExpressionScan {
   private void evaluateBatch(long[] rows, QueryContext context) {
     int[] positions = new int[ranges.getRowCount()];
     int partStart = 0;
-    for (RowRanges part : splitter.apply(ranges)) {
+    for (RowRanges part : SegmentReader.splitRangesByTextBytes(ranges, openColumns)) {
       int matchCount =
           selectRows(new Batch(decoder.apply(part), part.getRowCount()), positions, context);
       for (int index = 0; index < matchCount; index++) {

@@ -3,10 +3,10 @@ package io.loglake.scan.filter;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.FluentIterable;
 import io.loglake.cache.SegmentReader;
+import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.table.Column;
 import io.loglake.engine.QueryContext;
 import io.loglake.engine.memory.MemoryAccount;
 import java.util.List;
@@ -29,9 +29,11 @@ final class IndexBuilds {
   }
 
   /** Returns all rows of a segment in order, in parts whose {@code column} fits one batch. */
-  static Iterable<RowRanges> splitRows(SegmentReader reader, Column column, QueryContext context) {
+  static Iterable<RowRanges> splitRows(
+      SegmentReader reader, CachedColumn column, QueryContext context) {
     return FluentIterable.from(splitAtRuns(reader, context))
-        .transformAndConcat(ranges -> reader.splitByTextBytes(ranges, List.of(column)));
+        .transformAndConcat(
+            ranges -> SegmentReader.splitRangesByTextBytes(ranges, List.of(column)));
   }
 
   private static Iterable<RowRanges> splitAtRuns(SegmentReader reader, QueryContext context) {

@@ -62,8 +62,9 @@ final class TokenIndexBuilder {
   static BitSet predictPositions(
       SegmentReader reader, Column column, TokenSearch search, QueryContext context) {
     TokenIndexBuilder builder = new TokenIndexBuilder();
-    for (RowRanges ranges : Iterables.limit(IndexBuilds.splitRows(reader, column, context), 1)) {
-      builder.addValues(reader.getColumn(column).readValues(ranges));
+    CachedColumn values = reader.getColumn(column);
+    for (RowRanges ranges : Iterables.limit(IndexBuilds.splitRows(reader, values, context), 1)) {
+      builder.addValues(values.readValues(ranges));
     }
     Block block = builder.buildSignatures();
     try {
@@ -104,7 +105,7 @@ final class TokenIndexBuilder {
         .forEach(
             position -> builder.positions.add(new PositionBuilder(position, rowCount, memory)));
     CachedColumn values = reader.getColumn(column);
-    for (RowRanges ranges : IndexBuilds.splitRows(reader, column, memory.getContext())) {
+    for (RowRanges ranges : IndexBuilds.splitRows(reader, values, memory.getContext())) {
       builder.addValues(values.readValues(ranges));
     }
     Map<BlockKey, Supplier<Block>> blocks = new HashMap<>();

@@ -116,7 +116,7 @@ final class ValueIndex {
     long[] pairs = new long[0];
     int count = 0;
     int row = 0;
-    for (RowRanges ranges : IndexBuilds.splitRows(reader, column, memory.getContext())) {
+    for (RowRanges ranges : IndexBuilds.splitRows(reader, values, memory.getContext())) {
       ColumnVector vector = values.readValues(ranges);
       pairs = memory.grow(pairs, (long) count + vector.size());
       count = appendPairs(vector, row, pairs, count);

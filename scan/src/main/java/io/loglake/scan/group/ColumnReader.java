@@ -187,7 +187,7 @@ final class ColumnReader {
     }
     if (!(values instanceof FixedColumn fixed)) {
       RowRanges rows = batch.listFirstRows(reader.getRuns());
-      if (reader.splitByTextBytes(rows, List.of(column)).size() > 1) {
+      if (SegmentReader.splitRangesByTextBytes(rows, List.of(values)).size() > 1) {
         throw new KernelDeclinedException(
             Counter.DECLINED_MEMORY, "the text exceeds one batch: column=" + column.name());
       }

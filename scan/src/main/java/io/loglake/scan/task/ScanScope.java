@@ -72,6 +72,9 @@ public record ScanScope(
 
   /** Runs {@code plan} in the engine, with {@code input} as its only leaf. */
   public BatchStream executeOver(PlanNode plan, BatchStream input) {
-    return Engine.execute(plan, node -> node instanceof PlanNode.Input ? input : null, context);
+    // The engine closes only the leaves that it has started to read.
+    return new ReleasingStream(
+        Engine.execute(plan, node -> node instanceof PlanNode.Input ? input : null, context),
+        input::close);
   }
 }
