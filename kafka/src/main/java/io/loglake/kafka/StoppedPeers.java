@@ -2,10 +2,10 @@ package io.loglake.kafka;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.RestoreOptions;
+import io.loglake.core.DurableFiles;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.ingest.KafkaRegistry;
 import io.loglake.ingest.VersionedProperty;
-import io.loglake.kafka.log.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
