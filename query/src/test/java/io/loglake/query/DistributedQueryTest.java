@@ -3,6 +3,7 @@ package io.loglake.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.loglake.catalog.CatalogSnapshot;
@@ -32,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -54,7 +56,8 @@ class DistributedQueryTest {
   private static final Map<String, String> TREE_SETTINGS = Map.of("query.max_fan_out", "6");
 
   /** Has no nodes. Every other cluster starts with its files. */
-  private static TestCluster template;
+  private static final Supplier<TestCluster> TEMPLATE =
+      Suppliers.memoize(DistributedQueryTest::createTemplate);
 
   private static TestCluster cluster;
 
@@ -63,8 +66,7 @@ class DistributedQueryTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws InterruptedException {
-    template = createEmptyCluster();
-    appendEvents(template);
+
     cluster = createCluster(directory.resolve("direct"), 3, Map.of());
     treeCluster = createCluster(directory.resolve("tree"), TREE_NODE_COUNT, TREE_SETTINGS);
   }
@@ -73,7 +75,13 @@ class DistributedQueryTest {
   static void stopCluster() {
     cluster.close();
     treeCluster.close();
-    template.close();
+  }
+
+  private static TestCluster createTemplate() {
+    try (TestCluster template = createEmptyCluster()) {
+      appendEvents(template);
+      return template;
+    }
   }
 
   private static TestCluster createEmptyCluster() {
@@ -112,7 +120,7 @@ class DistributedQueryTest {
   static TestCluster createCluster(Path directory, int nodeCount, Map<String, String> settings)
       throws InterruptedException {
     TestCluster result = createEmptyCluster();
-    result.appendFilesOf(template);
+    result.appendFilesOf(TEMPLATE.get());
     result.startNodes(directory, nodeCount, settings);
     LayoutReader layouts = new LayoutReader(result.catalog);
     long tableId =
