@@ -6,6 +6,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.BackgroundSlowdown;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore;
@@ -149,9 +150,16 @@ final class CompactionJob {
   }
 
   private List<MergeTask.Result> runTasks(List<MergeTask> tasks) {
-    List<CompletableFuture<byte[]>> responses =
-        tasks.stream().map(task -> dispatcher.submitTask(task, plan.isUrgent())).toList();
+    List<CompletableFuture<byte[]>> responses = new ArrayList<>();
     try {
+      for (MergeTask task : tasks) {
+        int awaitedIndex =
+            responses.size() - plan.getMaxRunningTaskCount(BackgroundSlowdown.readFactor(catalog));
+        if (awaitedIndex >= 0) {
+          Futures.await(responses.get(awaitedIndex));
+        }
+        responses.add(dispatcher.submitTask(task, plan.isUrgent()));
+      }
       return responses.stream()
           .map(response -> Json.decode(Futures.await(response), MergeTask.Result.class))
           .toList();

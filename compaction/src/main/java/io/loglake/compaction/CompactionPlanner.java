@@ -8,6 +8,7 @@ import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.BackgroundSlowdown;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
@@ -233,6 +234,9 @@ final class CompactionPlanner implements AutoCloseable {
       int slotCount,
       Supplier<Optional<JobPlan>> planner,
       Consumer<JobPlan> starter) {
+    int slowdownFactor = isUrgent ? 1 : BackgroundSlowdown.readFactor(catalog);
+    // Slowed jobs queue no tasks, so that each commits within the upload timeout.
+    long maxTaskCount = slowdownFactor == 1 ? 2L * slotCount : slotCount / 2;
     while (true) {
       List<RunningJob> peers =
           jobs.stream()
@@ -243,11 +247,15 @@ final class CompactionPlanner implements AutoCloseable {
               .toList();
       long taskCount =
           peers.stream()
-              .mapToLong(job -> job.plan.estimateTaskCount(settings.targetFileBytes()))
+              .mapToLong(
+                  job ->
+                      Math.min(
+                          job.plan.estimateTaskCount(settings.targetFileBytes()),
+                          job.plan.getMaxRunningTaskCount(slowdownFactor)))
               .sum();
       // A second job fills the slots while the first waits for its slowest task.
       boolean isFull =
-          taskCount >= 2L * slotCount
+          taskCount >= maxTaskCount
               && peers.stream().filter(job -> job.key.equals(key)).count() >= (isUrgent ? 2 : 1);
       Optional<JobPlan> plan = isFull ? Optional.empty() : planner.get();
       if (plan.isEmpty()) {

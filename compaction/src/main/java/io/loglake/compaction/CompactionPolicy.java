@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
+import io.loglake.format.SecondaryIndexes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,9 @@ final class CompactionPolicy {
 
   /** A table is idle after this many level-0 delays without a new level-0 file. */
   private static final int IDLE_DELAY_FACTOR = 3;
+
+  /** A level-1 file waits at least this many level-0 delays for another one to merge with. */
+  private static final int SINGLE_FILE_DELAY_FACTOR = 5;
 
   /** A file that spans more than this holds late rows, and is merged only with others like it. */
   private static final Duration MAX_NARROW_SPAN = Duration.ofHours(6);
@@ -97,13 +101,14 @@ final class CompactionPolicy {
             candidates.stream()
                 .filter(candidate -> candidate.file.level() == FINAL_LEVEL)
                 .toList());
-    for (List<Candidate> group : groups.values()) {
-      if (group.size() >= settings.mergeFactor()) {
-        return Optional.of(createFinalMerge(group));
+    for (Map.Entry<GroupKey, List<Candidate>> group : groups.entrySet()) {
+      if (group.getValue().size() >= computeMergeThreshold(group.getKey().node)) {
+        return Optional.of(createFinalMerge(group.getValue()));
       }
     }
     groups.values().removeIf(group -> !isIdle && !isOverdue(group, settings.level1Delay()));
-    for (List<Candidate> group : joinNestedGroups(groups)) {
+    List<List<Candidate>> joinedGroups = joinNestedGroups(groups);
+    for (List<Candidate> group : joinedGroups) {
       if (group.size() > 1) {
         return Optional.of(createFinalMerge(group));
       }
@@ -123,7 +128,31 @@ final class CompactionPolicy {
             files ->
                 JobPlan.createMerge(
                     selectOldest(files, settings.getMaxInputCount(), settings.targetFileBytes()),
-                    FINAL_LEVEL));
+                    FINAL_LEVEL))
+        .or(() -> planSingleFileRewrite(joinedGroups));
+  }
+
+  /** Only a level-2 file has all secondary indexes, so a group of one file is rewritten too. */
+  private Optional<JobPlan> planSingleFileRewrite(List<List<Candidate>> groups) {
+    return groups.stream()
+        .filter(group -> group.getFirst().file.rowCount() >= SecondaryIndexes.MIN_FILE_ROWS)
+        .filter(
+            group ->
+                isOverdue(group, settings.level0Delay().multipliedBy(SINGLE_FILE_DELAY_FACTOR)))
+        .findFirst()
+        .map(this::createFinalMerge);
+  }
+
+  /**
+   * Returns the file count at which {@code node} merges. It is up to a quarter below the merge
+   * factor, so that the nodes of one depth do not all merge, and reload their caches, in the same
+   * minute.
+   */
+  private int computeMergeThreshold(BucketRange node) {
+    int index = node.start() / node.getBucketCount();
+    // An odd stride visits every offset, and separates adjacent nodes.
+    return settings.mergeFactor()
+        - 3 * index % Integer.highestOneBit(Math.max(1, settings.mergeFactor() / 4));
   }
 
   private JobPlan createFinalMerge(List<Candidate> group) {

@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import io.loglake.core.cluster.BackgroundSlowdown;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange.Operation;
 import java.time.Duration;
@@ -38,6 +39,15 @@ record JobPlan(
   boolean separatesOutliers(long targetFileBytes) {
     return outputLevel == 1
         && inputs.stream().mapToLong(DataFile::sizeBytes).sum() > targetFileBytes / 3;
+  }
+
+  /**
+   * The tasks of a level-2 merge all read and write on the few nodes that also scan its buckets.
+   */
+  int getMaxRunningTaskCount(int slowdownFactor) {
+    return isUrgent() || slowdownFactor == 1
+        ? Integer.MAX_VALUE
+        : 2 * BackgroundSlowdown.MAX_FACTOR / slowdownFactor;
   }
 
   long estimateTaskCount(long targetFileBytes) {

@@ -3,6 +3,7 @@ package io.loglake.compaction;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.DataFile;
@@ -13,6 +14,7 @@ import io.loglake.core.vector.LongVector;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
+import io.loglake.format.IndexRebuilder;
 import io.loglake.format.RowChecksum;
 import io.loglake.format.RowRange;
 import java.util.ArrayList;
@@ -40,6 +42,11 @@ final class MergeRunner {
    * time.
    */
   private static final double FETCH_SHARE = 0.2;
+
+  /**
+   * A file up to this part of the target size is copied whole, which takes twice its size in heap.
+   */
+  private static final double MAX_COPY_FILL = 1.5;
 
   private static final String RETURNED_PATH = "returned";
   private final MergeTask task;
@@ -72,6 +79,43 @@ final class MergeRunner {
   }
 
   MergeTask.Result runTask() {
+    if (tryCopyInput() instanceof EncodedFile copy) {
+      Futures.await(outputStore.writeObject(copy.file().path(), copy.content()));
+      return new MergeTask.Result(List.of(copy.file()), List.of(), 0, 0);
+    }
+    return mergeInputs();
+  }
+
+  /**
+   * Levels 1 and 2 differ only in their indexes, so a whole file that is merged with no other keeps
+   * its pages.
+   */
+  private @Nullable EncodedFile tryCopyInput() {
+    DataFile file = task.inputs().getFirst();
+    boolean keepsAllRows =
+        task.deletedRows() == null
+            && task.expiryMillis() == Long.MIN_VALUE
+            && task.mainTimes().equals(TimeRange.ALL);
+    if (task.inputs().size() > 1
+        || !keepsAllRows
+        || file.level() != 1
+        || task.outputLevel() != CompactionPolicy.FINAL_LEVEL
+        || file.sizeBytes() > MAX_COPY_FILL * task.targetFileBytes()
+        || RowRange.countRows(Futures.await(openInput(file)).pages) != file.rowCount()) {
+      return null;
+    }
+    byte[] content =
+        Futures.await(
+                inputStore.readRanges(
+                    file.path(),
+                    List.of(new ByteRange(0, Math.toIntExact(file.sizeBytes()))),
+                    ReadPriority.BACKGROUND))
+            .getFirst();
+    return new IndexRebuilder(new EncodedFile(file, content))
+        .tryCopyFile(task.schema(), task.outputLevel(), pathAllocator);
+  }
+
+  private MergeTask.Result mergeInputs() {
     List<Input> inputs =
         task.inputs().stream().map(this::openInput).toList().stream().map(Futures::await).toList();
     double inputBytes = inputs.stream().mapToDouble(Input::estimateBytes).sum();

@@ -10,6 +10,7 @@ import io.loglake.core.table.Buckets;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,25 @@ class CompactionPolicyTest {
   }
 
   @Test
+  void staggersTheFinalMergesOfTheNodesOfOneDepth() {
+    int width = Buckets.BUCKET_COUNT / 8;
+    List<Long> rewrittenRowCounts = new ArrayList<>();
+    for (int minute = 0; minute < SETTINGS.mergeFactor(); minute++) {
+      for (int start = 0; start < Buckets.BUCKET_COUNT; start += width) {
+        addFile(
+            1,
+            3_000_000,
+            List.of(new BucketRange(start, start + width)),
+            new TimeRange(60_000L * minute, 60_000L * (minute + 1)));
+      }
+      rewrittenRowCount = 0;
+      runJobs(0);
+      rewrittenRowCounts.add(rewrittenRowCount);
+    }
+    assertThat(rewrittenRowCounts).filteredOn(rowCount -> rowCount > 0).hasSize(8);
+  }
+
+  @Test
   void mergesNodesOfDifferentDepthsOnceIdle() {
     TimeRange times = new TimeRange(0, 60_000);
     int middle = Buckets.BUCKET_COUNT / 2;
@@ -81,6 +101,19 @@ class CompactionPolicyTest {
     runJobs(Duration.ofMinutes(10).toMillis());
 
     assertThat(rewrittenRowCount).isEqualTo(7_000_000);
+    assertThat(creationMillisByFile.keySet()).allMatch(file -> file.level() == 2);
+  }
+
+  @Test
+  void rewritesSingleLevel1FileOfIdleTable() {
+    addFile(1, 3_000_000, List.of(BucketRange.ALL), new TimeRange(0, 60_000));
+    nowMillis += Duration.ofMinutes(10).toMillis();
+
+    runJobs(0);
+    assertThat(rewrittenRowCount).isZero();
+
+    runJobs(nowMillis);
+    assertThat(rewrittenRowCount).isEqualTo(3_000_000);
     assertThat(creationMillisByFile.keySet()).allMatch(file -> file.level() == 2);
   }
 

@@ -10,11 +10,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.BackgroundSlowdown;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
+import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
+import io.loglake.format.DataFileWriter;
+import io.loglake.format.EncodedFile;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -326,6 +333,46 @@ class CompactionTest {
     }
 
     assertThat(releaseRounds).containsExactly(1, 2);
+  }
+
+  @Test
+  void runsTwoTasksOfAFinalMergeAtATimeWhileScansAreSlow() {
+    appendFiles(8, 3000);
+    List<DataFile> inputs = harness.listFiles();
+    List<DataFile> outputs = new ArrayList<>();
+    for (DataFile file : inputs) {
+      EncodedFile output =
+          DataFileWriter.writeFile(
+              harness.getTable().getDefinition().schema(),
+              1,
+              harness.catalog.allocateFilePath(harness.tableId),
+              List.of(harness.readFile(file)));
+      await(harness.store.writeObject(output.file().path(), output.content()));
+      outputs.add(output.file());
+    }
+    harness.catalog.replaceFiles(harness.tableId, TableChange.Operation.COMPACT, inputs, outputs);
+    harness.catalog.updateNode(
+        new NodeInfo("query", Set.of(Role.QUERY), "", "query", 1, NodeInfo.State.UP, Map.of()));
+    harness.catalog.compareAndSetProperty(BackgroundSlowdown.PROPERTY, 0, "8");
+    AtomicInteger runningCount = new AtomicInteger();
+    AtomicInteger maxRunningCount = new AtomicInteger();
+    harness.network =
+        (_, call) -> {
+          maxRunningCount.accumulateAndGet(runningCount.incrementAndGet(), Math::max);
+          return call.get().whenComplete((_, _) -> runningCount.decrementAndGet());
+        };
+
+    harness.runJobs(MINUTE);
+
+    assertThat(harness.listFiles())
+        .hasSizeGreaterThan(3)
+        .allMatch(
+            file ->
+                file.level() == 2
+                    && BucketPaths.parseBuckets(file.path())
+                        .orElseThrow()
+                        .overlaps(file.buckets()));
+    assertThat(maxRunningCount.get()).isBetween(1, 2);
   }
 
   @Test
