@@ -23,6 +23,43 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
 
   private static final long MAX_PRETOUCHED_HEAP_BYTES = 6 * GIB;
 
+  /** Classes, compiled code, thread stacks, compiler arenas and Zstandard contexts. */
+  private static final long JVM_OVERHEAD_BYTES = 400 * MIB;
+
+  private static final long OPERATING_SYSTEM_BYTES = 256 * MIB;
+  private static final double COLLECTOR_OVERHEAD_FRACTION = 0.05;
+  private static final long MIN_CACHE_BYTES = 256 * MIB;
+
+  /**
+   * Methods that run once per query, block or page and have large call trees. Inlined, they make
+   * single compilations take seconds; see journal/design/cold-start.md.
+   */
+  private static final List<String> NOT_INLINED_METHODS =
+      List.of(
+          "com.github.benmanes.caffeine.cache.BoundedLocalCache::*",
+          "io.loglake.cache.SegmentReader::*",
+          "io.loglake.cache.block.Block::allocate",
+          "io.loglake.cache.block.Block::create",
+          "io.loglake.cache.block.BlockCache::*",
+          "io.loglake.cache.block.BlockMemory::*",
+          "io.loglake.cache.block.ChangeBitmap::add*",
+          "io.loglake.cache.block.IntRanges::*",
+          "io.loglake.cache.block.NativeArray::resize",
+          "io.loglake.cache.column.PackedIntegers::addInts",
+          "io.loglake.cache.checkpoint.*::*",
+          "io.loglake.cache.segment.SegmentBuilder::*",
+          "io.loglake.engine.expression.NodeFactory::*",
+          "io.loglake.format.FetchedRows::decode*",
+          "io.loglake.format.PageCodec::*",
+          "io.loglake.query.*::*",
+          "io.loglake.scan.*::tryOpen*",
+          "io.loglake.scan.filter.ScanFilter::*",
+          "io.loglake.scan.task.ScanTask::*",
+          "io.loglake.server.*::*",
+          "io.loglake.sql.*::*",
+          "java.lang.String::format*",
+          "java.util.stream.AbstractPipeline::evaluate*");
+
   /** A role's claim on memory relative to the others, and how it uses its share. */
   private record Profile(
       int weight,
@@ -37,7 +74,7 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
       case BLOB -> new Profile(1, 0.50, 256 * MIB, 4 * GIB, 0.15);
       case KAFKA -> new Profile(1, 0.35, 384 * MIB, 4 * GIB, 0.05);
       case WRITER -> new Profile(4, 0.70, 512 * MIB, MAX_HEAP_BYTES, 0.10);
-      case QUERY -> new Profile(6, 0.28, 384 * MIB, MAX_HEAP_BYTES, 0.52);
+      case QUERY -> new Profile(6, 0.28, 384 * MIB, MAX_HEAP_BYTES, 0.60);
     };
   }
 
@@ -82,14 +119,23 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
             / roles.stream().mapToLong(this::planHeapBytes).sum());
   }
 
+  /** The query cache gets no more than all other uses leave of {@code memoryBytes}. */
   public long getOffHeapBytes(Role role) {
-    return (long) (getShareBytes(role) * getProfile(role).offHeapFraction());
+    long shareBytes = (long) (getShareBytes(role) * getProfile(role).offHeapFraction());
+    if (role != Role.QUERY) {
+      return shareBytes;
+    }
+    long remainingBytes =
+        memoryBytes
+            - (long) (planHeapBytes() * (1 + COLLECTOR_OVERHEAD_FRACTION))
+            - planDirectBytes()
+            - JVM_OVERHEAD_BYTES
+            - OPERATING_SYSTEM_BYTES;
+    return Math.min(shareBytes, Math.max(MIN_CACHE_BYTES, remainingBytes));
   }
 
   public List<String> getJvmOptions() {
-    long heapBytes = Math.min(MAX_HEAP_BYTES, roles.stream().mapToLong(this::planHeapBytes).sum());
-    long directBytes =
-        roles.stream().mapToLong(this::getOffHeapBytes).sum() + Math.max(heapBytes, 512 * MIB);
+    long heapBytes = planHeapBytes();
     // A busy heap would shrink after each full collection and fault its pages in again.
     long minHeapBytes =
         roles.contains(Role.WRITER) || roles.contains(Role.QUERY)
@@ -102,7 +148,14 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Xmx" + heapBytes / MIB + "m",
-                "-XX:MaxDirectMemorySize=" + directBytes / MIB + "m",
+                "-XX:MaxDirectMemorySize=" + planDirectBytes() / MIB + "m",
+                // Each thread otherwise keeps a direct buffer as large as its largest read or
+                // write.
+                "-Djdk.nio.maxCachedBufferSize="
+                    + (roles.contains(Role.QUERY) || roles.contains(Role.WRITER)
+                        ? MIB / 4
+                        : 16 * MIB),
+                "-XX:TrimNativeHeapInterval=10000",
                 "-XX:ActiveProcessorCount=" + coreCount,
                 "-XX:+UseCompactObjectHeaders",
                 // Below this, loading classes starts full collections.
@@ -122,20 +175,21 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
     if (roles.contains(Role.QUERY) || roles.contains(Role.WRITER)) {
       options.add("-XX:+UseTransparentHugePages");
     }
-    if (roles.contains(Role.WRITER)) {
-      // Each table's reader thread would otherwise keep a native copy of its largest response.
-      options.add("-Djdk.nio.maxCachedBufferSize=" + MIB / 4);
-    }
     if (roles.equals(Set.of(Role.WRITER))) {
       // Buffered rows outlive a young collection, so survivor spaces only copy them again.
       options.addAll(
           List.of("-XX:+AlwaysTenure", "-XX:SurvivorRatio=50", "-XX:-UseAdaptiveSizePolicy"));
     }
     if (roles.contains(Role.QUERY)) {
-      // The compiler otherwise spends a sixth of a node's warm-up on inlining the parser's
-      // lookahead.
+      // Spills to vector registers make the kernels 3% slower than spills to the stack.
+      options.add("-XX:-UseFPUForSpilling");
       options.add("-XX:CompileCommand=quiet");
-      options.add("-XX:CompileCommand=dontinline,io.loglake.sql.parser.generated.*::jj_*");
+      NOT_INLINED_METHODS.forEach(
+          pattern -> options.add("-XX:CompileCommand=dontinline," + pattern));
+      if (coreCount == 2 || coreCount == 3) {
+        // The default has one optimizing compiler thread, which bounds the warm-up.
+        options.add("-XX:CICompilerCount=3");
+      }
     }
     if (isCollectorSelected()) {
       return options;
@@ -168,8 +222,7 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
    */
   public List<String> getServerJvmOptions() {
     List<String> options = new ArrayList<>(getJvmOptions());
-    if (roles.contains(Role.QUERY)
-        && roles.stream().mapToLong(this::planHeapBytes).sum() <= MAX_PRETOUCHED_HEAP_BYTES) {
+    if (roles.contains(Role.QUERY) && planHeapBytes() <= MAX_PRETOUCHED_HEAP_BYTES) {
       options.add("-XX:+AlwaysPreTouch");
     }
     return options;
@@ -180,6 +233,20 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
     return Stream.of("LOGLAKE_JAVA_OPTS", "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
         .map(name -> System.getenv().getOrDefault(name, ""))
         .anyMatch(Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah)GC").asPredicate());
+  }
+
+  /** Returns the limit of the direct buffers, which network and file I/O use. */
+  private long planDirectBytes() {
+    long roleBytes =
+        roles.stream().filter(role -> role != Role.QUERY).mapToLong(this::getOffHeapBytes).sum();
+    return roleBytes
+        + (roles.contains(Role.QUERY)
+            ? Math.max(memoryBytes / 20, 192 * MIB)
+            : Math.max(memoryBytes / 10, 512 * MIB));
+  }
+
+  private long planHeapBytes() {
+    return Math.min(MAX_HEAP_BYTES, roles.stream().mapToLong(this::planHeapBytes).sum());
   }
 
   private long planHeapBytes(Role role) {
