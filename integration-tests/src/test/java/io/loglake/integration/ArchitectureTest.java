@@ -10,6 +10,8 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.loglake.core.cluster.Role;
+import io.loglake.server.config.ResourcePlan;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -61,7 +63,7 @@ class ArchitectureTest {
       iceberg:    core format catalog
       query:      core rpc catalog engine scan slices
       sql:        core rpc format catalog engine
-      server:     core rpc blob catalog ingest kafka writer compaction engine query sql iceberg s3
+      server:     core rpc format cache blob catalog ingest kafka writer compaction engine query sql iceberg s3
       cli:        core rpc catalog ingest importer compaction workload server bench
       bench:      core rpc format engine blob catalog cache scan slices ingest query sql workload server cli
       """);
@@ -99,6 +101,26 @@ class ArchitectureTest {
     }
     assertThat(sources).isNotEmpty();
     return sources;
+  }
+
+  /** The JVM ignores a directive whose class has moved. */
+  @Test
+  void eachCompilerDirectiveMatchesAMethod() {
+    List<String> patterns =
+        new ResourcePlan(Set.of(Role.QUERY), 4, 16L << 30)
+            .getJvmOptions().stream()
+                .filter(option -> option.contains("dontinline,io.loglake."))
+                .map(option -> option.substring(option.indexOf(',') + 1).replace("*", ".*"))
+                .toList();
+    List<String> methodNames =
+        CLASSES.stream()
+            .flatMap(type -> type.getMethods().stream())
+            .map(method -> method.getOwner().getName() + "::" + method.getName())
+            .toList();
+    assertThat(patterns)
+        .isNotEmpty()
+        .allMatch(
+            pattern -> methodNames.stream().anyMatch(Pattern.compile(pattern).asMatchPredicate()));
   }
 
   @ParameterizedTest(name = "{0}")

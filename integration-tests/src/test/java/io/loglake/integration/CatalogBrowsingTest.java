@@ -168,8 +168,14 @@ final class CatalogBrowsingTest {
             "TableScan",
             "Result: rows=1",
             "Pruned: buckets=65535 files=0",
+            "Path: rows for the generic engine: scans=1",
             "Cache: hits=",
             "Slowest task: ");
+    assertThat(runPsql("EXPLAIN ANALYZE SELECT count(*) FROM browsed WHERE id > 0"))
+        .contains("Path: aggregate kernel")
+        .doesNotContain("generic engine");
+    assertThat(runPsql("EXPLAIN ANALYZE SELECT row_number() OVER (ORDER BY id) FROM browsed"))
+        .contains("generic engine");
   }
 
   @Test

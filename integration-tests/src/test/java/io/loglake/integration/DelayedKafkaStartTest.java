@@ -28,6 +28,7 @@ class DelayedKafkaStartTest {
                       "--role=catalog,blob,query,kafka",
                       "--node.memory=4GiB",
                       "--node.cores=2",
+                      "--server.warm_up_timeout=0s",
                       "--node.data_dir=" + directory.resolve("data"),
                       "--auth.admin_password=" + PASSWORD,
                       "--cluster.secret=" + PASSWORD,

@@ -80,6 +80,7 @@ class SecureServerTest {
                 "--config",
                 configurationFile,
                 "--node.memory=4GiB",
+                "--server.warm_up_timeout=3s",
                 "--node.cores",
                 "2"));
     builder.environment().put("LOGLAKE_NODE_DATA_DIR", directory.resolve("data").toString());

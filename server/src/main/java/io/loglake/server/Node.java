@@ -42,6 +42,7 @@ import io.loglake.server.http.MonitoringEndpoints;
 import io.loglake.server.http.QueryEndpoint;
 import io.loglake.server.http.StatusEndpoint;
 import io.loglake.server.postgres.PostgresServer;
+import io.loglake.server.warmup.QueryWarmUp;
 import io.loglake.sql.SqlService;
 import io.loglake.sql.UserAccount;
 import io.loglake.sql.UserIdentity;
@@ -304,7 +305,12 @@ public final class Node implements AutoCloseable {
     MemoryPool memory = executor.getMemoryPool();
     sql.attachNode(nodeId, memory, rpcServer, connection.getRpcClient());
 
-    sql.warmUp();
+    Duration warmUpTimeout = settings.get(ServerSettings.WARM_UP_TIMEOUT);
+    if (warmUpTimeout.isPositive()) {
+      executor.runWarmUp(() -> QueryWarmUp.runWarmUp(context, warmUpTimeout));
+    } else {
+      sql.warmUp();
+    }
     new QueryEndpoint(context, httpAuthenticator, sql::openSession, memory).register(http);
     new StatusEndpoint(context, connection.getCatalog(), connection.getObjectStore(), topics, sql)
         .register(http, httpAuthenticator);

@@ -168,6 +168,14 @@ class TimeZoneClientsTest {
               queryRows(
                   connection, "SELECT ts FROM converted WHERE id = 1 ORDER BY ts DESC LIMIT 2"))
           .containsExactly("2024-03-02 08:30:00+09", "2024-03-02 08:30:00+09");
+      for (String sql :
+          List.of(
+              dailyCounts,
+              funnel,
+              "SELECT date_bin('15 minutes', ts, TIMESTAMP '2000-01-01'), count(*) FROM converted WHERE ts < now() GROUP BY 1")) {
+        assertThat(queryRows(connection, "EXPLAIN ANALYZE " + sql))
+            .anyMatch(line -> line.matches("Path: .* kernel: .*"));
+      }
     }
   }
 

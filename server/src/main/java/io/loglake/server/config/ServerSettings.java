@@ -67,6 +67,11 @@ public final class ServerSettings {
               "30s",
               "Time that running statements get to finish after SIGTERM.")
           .requireRange("0s", "365d");
+  public static final Setting<Duration> WARM_UP_TIMEOUT =
+      Setting.ofDuration(
+          "server.warm_up_timeout",
+          "30s",
+          "Longest time for which a starting query node runs synthetic queries, so that its code is compiled before it reports ready. A local cluster defaults to `0s`.");
   public static final Setting<String> LOG_FORMAT =
       ofChoice("log.format", List.of("json", "text"), "`json` (one object a line) or `text`.");
   public static final Setting<String> LOG_FILE =
@@ -92,6 +97,7 @@ public final class ServerSettings {
           MAX_CONNECTIONS,
           MAX_REQUEST_SIZE,
           SHUTDOWN_TIMEOUT,
+          WARM_UP_TIMEOUT,
           LOG_FORMAT,
           LOG_FILE,
           LOG_LEVEL);
