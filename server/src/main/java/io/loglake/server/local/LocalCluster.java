@@ -355,6 +355,7 @@ public final class LocalCluster {
             if (isSelected.test(node.id()) && launcher.findProcess().isEmpty()) {
               Map<String, String> values = new HashMap<>(layout.getResourceSettings(node));
               values.put(NodeSettings.BIND_HOST.key(), node.host());
+              values.put(ServerSettings.WARM_UP_TIMEOUT.key(), "0s");
               if (layout.getNodes(Role.BLOB).equals(List.of(node))) {
                 values.put(BlobService.MIN_REPLICAS.key(), "1");
               }
