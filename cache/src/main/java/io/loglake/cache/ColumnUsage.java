@@ -77,7 +77,7 @@ public final class ColumnUsage {
     return Stream.concat(local.stream(), shared).distinct().toList();
   }
 
-  /** Decides which columns are rare, and forgets those that are no longer scanned. */
+  /** Decides which columns are rare, and removes those that are no longer scanned. */
   void updateRareColumns(long nowMillis) {
     usageByColumn
         .entrySet()

@@ -2,6 +2,7 @@ package io.loglake.cache;
 
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.RowRanges;
+import io.loglake.cache.dictionary.KeyOrder;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.vector.ColumnVector;
 import java.util.BitSet;

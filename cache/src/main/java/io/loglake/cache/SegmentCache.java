@@ -358,10 +358,6 @@ public final class SegmentCache implements AutoCloseable {
         + readers.getSizeBytes();
   }
 
-  public static long getWeight(Cache<?, ?> cache) {
-    return cache.policy().eviction().orElseThrow().weightedSize().orElseThrow();
-  }
-
   public long getMemoryBytes() {
     return blocks.getMemoryBytes();
   }

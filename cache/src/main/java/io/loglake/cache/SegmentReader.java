@@ -255,10 +255,10 @@ public final class SegmentReader implements AutoCloseable {
    * Returns false if the index {@code blockKey} is not cached, and would be evicted before its
    * build is amortized.
    */
-  public boolean isIndexWorthBuilding(BlockKey blockKey) {
+  public boolean shouldBuildIndex(BlockKey blockKey) {
     return blocks.containsKey(blockKey)
         || segment.getEstimatedRowCount() < table.segmentRows / MAX_ALWAYS_INDEXED_DIVISOR
-        || table.blocks.isWorthBuilding(segment.getBlocks(), codecs.qualifyKey(blockKey));
+        || table.blocks.shouldBuildIndex(segment.getBlocks(), codecs.qualifyKey(blockKey));
   }
 
   /** Returns whether the segment will be merged with the next file that a writer commits. */

@@ -7,7 +7,7 @@ import io.loglake.cache.block.BlockGroup;
 import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.derived.Derivation;
 import io.loglake.cache.derived.DerivedColumns;
-import io.loglake.cache.order.ClusterColumns;
+import io.loglake.cache.segment.ClusterColumns;
 import io.loglake.cache.segment.IndexCosts;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
@@ -349,7 +349,7 @@ public final class TableCache {
     if (shards.values().stream()
         .anyMatch(
             shard ->
-                shard.isAdoptionFailing()
+                shard.isCompactedLoadFailing()
                     && (ownedShards.contains(shard.getShard()) || shard.hasRecentQuery()))) {
       return;
     }

@@ -5,6 +5,7 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
+import io.loglake.format.encoding.ByteSink;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

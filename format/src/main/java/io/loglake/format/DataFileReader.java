@@ -11,6 +11,8 @@ import io.loglake.core.table.Shard;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.format.encoding.PageCodec;
+import io.loglake.format.encoding.ParquetSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

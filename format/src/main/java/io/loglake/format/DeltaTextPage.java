@@ -1,6 +1,10 @@
 package io.loglake.format;
 
 import io.loglake.core.vector.BytesVector;
+import io.loglake.format.encoding.ByteSink;
+import io.loglake.format.encoding.ByteSource;
+import io.loglake.format.encoding.DeltaBinaryPacked;
+import io.loglake.format.encoding.PageCodec;
 import java.util.Arrays;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;

@@ -2,6 +2,7 @@ package io.loglake.format;
 
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.DictionaryVector;
+import io.loglake.format.encoding.ByteSink;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.IdentityHashMap;

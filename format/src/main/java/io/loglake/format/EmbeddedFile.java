@@ -7,6 +7,8 @@ import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
+import io.loglake.format.encoding.ByteSink;
+import io.loglake.format.encoding.ByteSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -8,6 +8,8 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.VectorBuilder;
+import io.loglake.format.encoding.NumberCodec;
+import io.loglake.format.encoding.ParquetSchema;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.loglake.format;
 
 import io.loglake.core.LogLakeException;
+import io.loglake.format.encoding.PageCodec;
 import java.util.function.Function;
 
 /** Runs the decoders of one open file, and remembers whether one has failed. Thread-safe. */

@@ -3,6 +3,8 @@ package io.loglake.format;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
+import io.loglake.format.encoding.ByteSink;
+import io.loglake.format.encoding.ByteSource;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -6,6 +6,8 @@ import io.loglake.core.table.Buckets;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.format.encoding.ByteSink;
+import io.loglake.format.encoding.PageCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -1,6 +1,8 @@
 package io.loglake.format;
 
 import io.loglake.core.table.TimeRange;
+import io.loglake.format.encoding.ByteSink;
+import io.loglake.format.encoding.ByteSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

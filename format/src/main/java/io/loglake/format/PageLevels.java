@@ -3,7 +3,10 @@ package io.loglake.format;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.MapVector;
-import io.loglake.format.ParquetSchema.Leaf;
+import io.loglake.format.encoding.ByteSink;
+import io.loglake.format.encoding.ParquetSchema;
+import io.loglake.format.encoding.ParquetSchema.Leaf;
+import io.loglake.format.encoding.RleHybrid;
 import java.util.Arrays;
 
 /** Encodes the repetition and definition levels of one page of a leaf column at a time. */

@@ -1,5 +1,8 @@
 package io.loglake.format;
 
+import io.loglake.format.encoding.ByteSink;
+import io.loglake.format.encoding.ByteSource;
+import io.loglake.format.encoding.RleHybrid;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,8 @@ package io.loglake.format;
 
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableSchema;
+import io.loglake.format.encoding.ByteSink;
+import io.loglake.format.encoding.ByteSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

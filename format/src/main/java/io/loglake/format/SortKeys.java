@@ -9,6 +9,7 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.Vectors;
+import io.loglake.format.encoding.ByteSink;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

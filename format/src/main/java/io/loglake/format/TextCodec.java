@@ -2,13 +2,18 @@ package io.loglake.format;
 
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.format.encoding.ByteSink;
+import io.loglake.format.encoding.ByteSource;
+import io.loglake.format.encoding.DeltaBinaryPacked;
+import io.loglake.format.encoding.PageCodec;
+import io.loglake.format.encoding.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /** The encodings of variable-length values without NULL. */
-final class TextCodec {
+public final class TextCodec {
   /** The layouts of data pages without a dictionary, the fastest to decode first. */
   static final List<ValueLayout> LAYOUTS =
       List.of(ValueLayout.DELTA_LENGTH, ValueLayout.COMMON_PREFIX, ValueLayout.SHARED_PREFIX);
@@ -59,7 +64,7 @@ final class TextCodec {
     sink.setSize(position);
   }
 
-  static int findCommonPrefixLength(BytesVector values) {
+  public static int findCommonPrefixLength(BytesVector values) {
     int length = values.size() == 0 ? 0 : values.getLength(0);
     for (int index = 1; index < values.size() && length > 0; index++) {
       length = countSharedBytes(values, index, length);

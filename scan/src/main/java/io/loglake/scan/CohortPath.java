@@ -1,8 +1,8 @@
 package io.loglake.scan;
 
-import io.loglake.cache.KeyOrder;
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
+import io.loglake.cache.dictionary.KeyOrder;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;

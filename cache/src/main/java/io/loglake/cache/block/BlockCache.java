@@ -32,7 +32,8 @@ public final class BlockCache implements AutoCloseable {
   static final int ENTRY_OVERHEAD_BYTES = 256;
 
   /**
-   * This much unevictable memory comes from the reserve, so that a very small tier still has room.
+   * This much unevictable memory comes from the reserve, so that a very small tier still has
+   * capacity.
    */
   public static final long UNCHARGED_BYTES = 16 << 20;
 
@@ -107,7 +108,7 @@ public final class BlockCache implements AutoCloseable {
 
   /**
    * Deletes the files in {@code directory}, except {@code restorableFileNames}. Evicted blocks are
-   * written on {@code diskWriter}, so that no query waits for the disk to make room.
+   * written on {@code diskWriter}, so that no query waits for the disk to free space.
    */
   public BlockCache(
       Limits limits,
@@ -288,7 +289,7 @@ public final class BlockCache implements AutoCloseable {
         });
   }
 
-  /** Ages the scores and forgets evicted blocks that have not been requested for a while. */
+  /** Ages the scores and removes evicted blocks that have not been requested for a while. */
   public synchronized void decayScores(Duration elapsed) {
     float factor = (float) Math.pow(0.5, elapsed.toMillis() / 1000.0 / SCORE_HALF_LIFE_SECONDS);
     float slowFactor =
@@ -352,7 +353,7 @@ public final class BlockCache implements AutoCloseable {
    * Returns whether an optional block is cached, or has enough value to be built. The call counts
    * as a request for a block that is not cached.
    */
-  public boolean isWorthBuilding(BlockGroup group, BlockKey key) {
+  public boolean shouldBuildIndex(BlockGroup group, BlockKey key) {
     if (!isOvercommitted() || group.contains(key)) {
       return true;
     }
@@ -371,7 +372,7 @@ public final class BlockCache implements AutoCloseable {
     if (entry.sizeBytes == 0) {
       return isRepeated;
     }
-    return policy.isWorthRebuilding(entry, marginalValue);
+    return policy.shouldRebuildIndex(entry, marginalValue);
   }
 
   /** Notes that {@code count} shared scans have started, or ended if it is negative. */
@@ -441,7 +442,7 @@ public final class BlockCache implements AutoCloseable {
 
   /**
    * Returns the size of the removed blocks that are still referenced, and shrinks the memory tier
-   * to leave room for them.
+   * to leave capacity for them.
    */
   private synchronized long measurePinnedBytes() {
     removedBlocks.removeIf(Block::isFreed);

@@ -125,7 +125,7 @@ record EvictionPolicy(boolean hasSharedScans) {
   }
 
   /** Returns whether an evicted index would stay cached, or would save time within one pass. */
-  boolean isWorthRebuilding(CacheEntry entry, double marginalValue) {
+  boolean shouldRebuildIndex(CacheEntry entry, double marginalValue) {
     double scansPerPass = entry.score / MAX_SHARED_SCORE;
     return computeRebuildValue(entry) > DISK_HYSTERESIS * marginalValue
         || scansPerPass

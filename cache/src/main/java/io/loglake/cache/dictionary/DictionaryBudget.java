@@ -2,7 +2,6 @@ package io.loglake.cache.dictionary;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.loglake.cache.SegmentCache;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,7 +56,7 @@ public final class DictionaryBudget {
   }
 
   public long getHeapBytes() {
-    return SegmentCache.getWeight(codesByEntries) + SegmentCache.getWeight(heapCopies);
+    return CacheWeights.getWeight(codesByEntries) + CacheWeights.getWeight(heapCopies);
   }
 
   void addBytes(long sizeBytes) {

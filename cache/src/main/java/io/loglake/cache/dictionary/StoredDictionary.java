@@ -16,7 +16,7 @@ public record StoredDictionary(long[] numbers, byte[] text, int[] textOffsets, l
   /** The manifest is built on the heap every 30 seconds. */
   private static final long MAX_VALUE_BYTES = 8 << 20;
 
-  /** Returns null if {@code dictionary} is too large, or has no room left for new values. */
+  /** Returns null if {@code dictionary} is too large, or has no capacity left for new values. */
   public static @Nullable StoredDictionary tryCopyFrom(ValueDictionary dictionary) {
     if (dictionary.getValueBytes() > MAX_VALUE_BYTES
         || (dictionary.isFull() && dictionary.getCodeLimit() > 1)) {
@@ -31,7 +31,7 @@ public record StoredDictionary(long[] numbers, byte[] text, int[] textOffsets, l
 
   /**
    * Fills the empty {@code dictionary}, so that each value has its former code. Returns false if
-   * the node's budget has no room for all values.
+   * the node's budget has no capacity for all values.
    */
   public boolean tryCopyTo(ValueDictionary dictionary) {
     ColumnVector values =

@@ -1,6 +1,5 @@
 package io.loglake.cache.dictionary;
 
-import io.loglake.cache.KeyOrder;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
@@ -188,7 +187,7 @@ public final class ValueDictionary {
     long oldSizeBytes = table.getSizeBytes();
     if (!table.tryInsertValues(values, maxSize, codes)
         || (table.getSizeBytes() > oldSizeBytes
-            && !(budget.allowsSize(table.getSizeBytes()) && isWorthItsSize()))) {
+            && !(budget.allowsSize(table.getSizeBytes()) && hasEnoughRepeats()))) {
       markFull();
       return false;
     }
@@ -211,7 +210,7 @@ public final class ValueDictionary {
     table.seal(codeLimit - 1);
   }
 
-  private boolean isWorthItsSize() {
+  private boolean hasEnoughRepeats() {
     long size = table.getSize();
     long valueBytes = table.getValueBytes();
     // The first draws from a large domain look unique. By the birthday bound, n draws from d values

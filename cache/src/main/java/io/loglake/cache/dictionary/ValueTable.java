@@ -271,7 +271,7 @@ public abstract sealed class ValueTable permits NumberTable, TextTable {
     return count;
   }
 
-  /** Fills slots that have room for one more value with the codes up to {@code maxCode}. */
+  /** Fills slots that have capacity for one more value with the codes up to {@code maxCode}. */
   private void rebuildSlots(int maxCode) {
     int slotCount = MIN_SLOT_COUNT;
     while (computeCapacity(slotCount) <= maxCode) {

@@ -1,6 +1,6 @@
 package io.loglake.cache.order;
 
-import io.loglake.cache.KeyOrder;
+import io.loglake.cache.dictionary.KeyOrder;
 import io.loglake.cache.dictionary.Repeats;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.vector.BytesVector;
@@ -55,10 +55,10 @@ final class InputCursor implements Comparable<InputCursor> {
       }
       partPosition += keyStarts[keyCount];
       findKeys(keyParts.next());
-      times = ClusterColumns.hashValues(timeParts.next());
+      times = RowHashes.hashValues(timeParts.next());
       listPositions(keyStarts[keyCount]);
       if (clusterParts.hasNext()) {
-        foldClusterValues(ClusterColumns.hashValues(clusterParts.next()), keyStarts[keyCount]);
+        foldClusterValues(RowHashes.hashValues(clusterParts.next()), keyStarts[keyCount]);
       }
     }
     return true;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowOrder implements AutoCloseable {
   /** A longer pause starts a new run, which keeps very late rows out of their session's range. */
-  static final long MAX_GAP_MILLIS = 1 << 20;
+  public static final long MAX_GAP_MILLIS = 1 << 20;
 
   private static final long MAX_NARROW_SPAN_MILLIS = (1 << 24) - 1;
   private static final long MAX_SPAN_MILLIS = 1 << 30;

@@ -53,10 +53,10 @@ public final class ShardCache {
   /** The columns for which the last round of maintenance found nothing large left to prefetch. */
   volatile List<Column> warmColumns = List.of();
 
-  volatile long lastAdoptionMillis;
+  volatile long lastSwitchMillis;
 
   /** Whether the last attempt to load the output of a compaction failed. */
-  volatile boolean isAdoptionFailing;
+  volatile boolean isCompactedLoadFailing;
 
   private final Map<List<String>, FileSet> setsByPaths = new HashMap<>();
   private final Map<String, Integer> publishedCountByPath = new HashMap<>();
@@ -78,8 +78,8 @@ public final class ShardCache {
     return creationMillis;
   }
 
-  public boolean isAdoptionFailing() {
-    return isAdoptionFailing;
+  public boolean isCompactedLoadFailing() {
+    return isCompactedLoadFailing;
   }
 
   public long getLastQueryMillis() {
@@ -258,7 +258,7 @@ public final class ShardCache {
   }
 
   private synchronized void suspendSubstitution() {
-    if (!isAdoptionFailing) {
+    if (!isCompactedLoadFailing) {
       noSubstitutionUntilMillis = table.getClock().millis() + RETIREMENT_MILLIS;
       views.clear();
     }

@@ -42,7 +42,7 @@ public final class ShardMaintenance {
   static final float MIN_NEEDED_SCORE = 0.05f;
 
   private static final float STANDBY_SCORE = 0.5f;
-  private static final long ADOPTION_INTERVAL_MILLIS = 10_000;
+  private static final long SWITCH_INTERVAL_MILLIS = 10_000;
 
   /** Segments below this size are always merged; above it, sizes grow by the merge ratio. */
   public static final int MIN_SEGMENT_ROWS = 8192;
@@ -72,7 +72,7 @@ public final class ShardMaintenance {
     LogLakeException lastFailure = null;
     for (Runnable step :
         List.<Runnable>of(
-            this::adoptCompactedFiles,
+            this::switchToCompactedFiles,
             this::mergeSmallSets,
             () -> shard.warmColumns = isOwned && warmOwnedSets() ? columns : List.of())) {
       try {
@@ -86,11 +86,11 @@ public final class ShardMaintenance {
     }
   }
 
-  private void adoptCompactedFiles() {
+  private void switchToCompactedFiles() {
     TableSnapshot snapshot = table.getLatest();
     ShardView view = shard.getView(snapshot, true);
-    shard.isAdoptionFailing = shard.isAdoptionFailing && view.hasReplacedFiles();
-    if (view.hasReplacedFiles() && isAdoptionDue()) {
+    shard.isCompactedLoadFailing = shard.isCompactedLoadFailing && view.hasReplacedFiles();
+    if (view.hasReplacedFiles() && isSwitchDue()) {
       List<FileSet> sets = shard.getView(snapshot, false).getFileSets();
       Set<FileSet> warmSets = new HashSet<>(view.getFileSets());
       try {
@@ -102,12 +102,12 @@ public final class ShardMaintenance {
                         set.estimatedRowCount,
                         () -> set.segments.forEach(segment -> warmSegment(segment, OWNED_SCORE))));
       } catch (LogLakeException failure) {
-        shard.isAdoptionFailing = true;
+        shard.isCompactedLoadFailing = true;
         throw failure;
       }
       shard.publishSets(sets);
-      shard.isAdoptionFailing = false;
-      shard.lastAdoptionMillis = table.getClock().millis();
+      shard.isCompactedLoadFailing = false;
+      shard.lastSwitchMillis = table.getClock().millis();
     }
   }
 
@@ -148,8 +148,8 @@ public final class ShardMaintenance {
     }
   }
 
-  private boolean isAdoptionDue() {
-    return table.getClock().millis() - shard.lastAdoptionMillis >= ADOPTION_INTERVAL_MILLIS;
+  private boolean isSwitchDue() {
+    return table.getClock().millis() - shard.lastSwitchMillis >= SWITCH_INTERVAL_MILLIS;
   }
 
   /**

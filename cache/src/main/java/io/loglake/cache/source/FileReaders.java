@@ -3,7 +3,7 @@ package io.loglake.cache.source;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
-import io.loglake.cache.SegmentCache;
+import io.loglake.cache.dictionary.CacheWeights;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
@@ -98,7 +98,7 @@ public final class FileReaders {
   }
 
   public long getSizeBytes() {
-    return SegmentCache.getWeight(openFiles.synchronous());
+    return CacheWeights.getWeight(openFiles.synchronous());
   }
 
   public void closeReader(DataFile file) {

@@ -61,15 +61,16 @@ class BlockCacheTest {
       }
       cache.planTiers();
 
-      assertThat(IntStream.range(0, 20).mapToObj(_ -> cache.isWorthBuilding(group, new TestKey(0))))
+      assertThat(
+              IntStream.range(0, 20).mapToObj(_ -> cache.shouldBuildIndex(group, new TestKey(0))))
           .containsOnly(false);
       BlockKey neverBuilt = new BlockKey.Index() {};
-      assertThat(cache.isWorthBuilding(group, neverBuilt)).isFalse();
-      assertThat(cache.isWorthBuilding(group, neverBuilt)).isTrue();
+      assertThat(cache.shouldBuildIndex(group, neverBuilt)).isFalse();
+      assertThat(cache.shouldBuildIndex(group, neverBuilt)).isTrue();
 
       cache.dropGroup(costlyGroup);
       cache.planTiers();
-      assertThat(cache.isWorthBuilding(group, new TestKey(0))).isTrue();
+      assertThat(cache.shouldBuildIndex(group, new TestKey(0))).isTrue();
     }
   }
 

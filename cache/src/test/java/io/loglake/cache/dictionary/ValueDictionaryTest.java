@@ -36,7 +36,7 @@ class ValueDictionaryTest {
   }
 
   @Test
-  void boundsAllDictionariesAndLeavesRoomForSmallOnes() {
+  void boundsAllDictionariesAndReservesCapacityForSmallOnes() {
     budget = new DictionaryBudget(4 << 20, 1 << 20, _ -> {});
     for (int index = 0; index < 4; index++) {
       assertThat(encodeText(createDictionary(DataType.VARCHAR), 400_000, row -> "value " + row / 2))

@@ -169,7 +169,7 @@ public final class Condition {
     }
     // The values that WHERE clauses list are too many to keep a bitmap for each list.
     if (!(needsBitmap || (!(isInWhereClause && values != null) && isFrequent()))
-        || !reader.isIndexWorthBuilding(name)) {
+        || !reader.shouldBuildIndex(name)) {
       return null;
     }
     return new BitmapFilter(

@@ -241,7 +241,7 @@ final class RowScan {
   private boolean isWorthIndexing(SegmentReader reader, BlockKey name, long[] rows) {
     return Bitmaps.countNonzeroWords(rows) > rows.length / WORDS_PER_PAGE
         && condition.context.isFrequent().test(BlockName.of(TokenIndex.class, columns))
-        && reader.isIndexWorthBuilding(name);
+        && reader.shouldBuildIndex(name);
   }
 
   private void evaluateRows(SegmentReader reader, long[] rows) {

@@ -30,7 +30,7 @@ public final class RunIndex {
   private record IndexName(int fieldId) implements BlockKey.Index {}
 
   static boolean isWorthBuilding(SegmentReader reader, int fieldId) {
-    return reader.isIndexWorthBuilding(new IndexName(fieldId));
+    return reader.shouldBuildIndex(new IndexName(fieldId));
   }
 
   static boolean isCached(SegmentReader reader, int fieldId) {

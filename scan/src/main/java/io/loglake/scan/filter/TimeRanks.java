@@ -71,7 +71,7 @@ public final class TimeRanks {
                 || Bitmaps.countBits(TimeClip.findClippedRuns(runs, range, anyRuns.clone()))
                     > minRunCount)
             && context.isFrequent().test(NAME)
-            && reader.isIndexWorthBuilding(NAME)
+            && reader.shouldBuildIndex(NAME)
         ? new TimeRanks(
             reader, reader.getDerivedBlock(NAME, () -> buildBlock(runs, reader.getTimes())))
         : null;

@@ -52,7 +52,7 @@ final class ValueIndex {
   /** Adds the index to the cache, unless it would not stay there or the query lacks the memory. */
   static void tryBuildIndex(SegmentReader reader, Column column, QueryContext context) {
     IndexName name = new IndexName(column.fieldId());
-    if (computeEntryBits(reader.getRuns()) <= Integer.SIZE && reader.isIndexWorthBuilding(name)) {
+    if (computeEntryBits(reader.getRuns()) <= Integer.SIZE && reader.shouldBuildIndex(name)) {
       IndexBuilds.tryRun(
           context,
           memory -> reader.getDerivedBlock(name, () -> buildBlock(reader, column, memory)));

@@ -99,7 +99,7 @@ final class SpanIndexes {
               / runs.getRunCount();
       BlockName missing = prefixNames.get(blocks.size());
       if (ThreadLocalRandom.current().nextDouble() < buildProbability
-          && reader.isIndexWorthBuilding(missing)) {
+          && reader.shouldBuildIndex(missing)) {
         new Build(reader).buildBlocks(missing);
         blocks = findBlocks(reader);
       }
@@ -122,7 +122,7 @@ final class SpanIndexes {
     for (BlockName name : rankNames) {
       List<Condition> step = query.steps.get(ranks.size());
       if (reader.findBlock(name) == null
-          && (ranks.size() >= frequentCount || !reader.isIndexWorthBuilding(name))) {
+          && (ranks.size() >= frequentCount || !reader.shouldBuildIndex(name))) {
         break;
       }
       Block block =

@@ -50,7 +50,7 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
           "io.loglake.cache.segment.SegmentBuilder::*",
           "io.loglake.engine.expression.NodeFactory::*",
           "io.loglake.format.FetchedRows::decode*",
-          "io.loglake.format.PageCodec::*",
+          "io.loglake.format.encoding.PageCodec::*",
           "io.loglake.query.*::*",
           "io.loglake.scan.*::tryOpen*",
           "io.loglake.scan.filter.ScanFilter::*",

@@ -1,4 +1,4 @@
-package io.loglake.format;
+package io.loglake.format.encoding;
 
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
@@ -13,7 +13,7 @@ import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the standard statistics of a column chunk and of its pages. */
-final class ValueBounds {
+public final class ValueBounds {
   private static final int MAX_TEXT_BOUND_BYTES = 32;
   private static final byte[] NO_VALUE = new byte[0];
   private final DataType type;
@@ -28,12 +28,12 @@ final class ValueBounds {
 
   private int[] ranks = new int[0];
 
-  ValueBounds(DataType type) {
+  public ValueBounds(DataType type) {
     this.type = type;
   }
 
   /** Adds a page of {@code count} values that are not NULL; a double is its bits. */
-  void addNumbers(long[] values, int count, int nullCount) {
+  public void addNumbers(long[] values, int count, int nullCount) {
     if (count == 0) {
       addPage(NO_VALUE, NO_VALUE, nullCount, true);
       return;
@@ -58,7 +58,7 @@ final class ValueBounds {
   /**
    * Adds a page of {@code values} without NULL that share their first {@code prefixLength} bytes.
    */
-  void addText(BytesVector values, int prefixLength, int nullCount) {
+  public void addText(BytesVector values, int prefixLength, int nullCount) {
     if (values.size() == 0) {
       addPage(NO_VALUE, NO_VALUE, nullCount, true);
       return;
@@ -83,7 +83,7 @@ final class ValueBounds {
   /**
    * Adds a page of {@code codes[0..count)}. Entries are only ever appended to {@code dictionary}.
    */
-  void addCodes(BytesVector dictionary, int[] codes, int count, int nullCount) {
+  public void addCodes(BytesVector dictionary, int[] codes, int count, int nullCount) {
     if (count == 0) {
       addPage(NO_VALUE, NO_VALUE, nullCount, true);
       return;
@@ -198,11 +198,11 @@ final class ValueBounds {
   }
 
   /** Returns the page bounds, or null if a page has none, as with NaN. */
-  @Nullable ColumnIndex getColumnIndex() {
+  public @Nullable ColumnIndex getColumnIndex() {
     return hasBounds ? index : null;
   }
 
-  Statistics getStatistics() {
+  public Statistics getStatistics() {
     if (!hasBounds) {
       return new Statistics().setNull_count(statistics.getNull_count());
     }

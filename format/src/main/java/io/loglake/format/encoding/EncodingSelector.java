@@ -1,4 +1,4 @@
-package io.loglake.format;
+package io.loglake.format.encoding;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -7,7 +7,7 @@ import java.util.function.Consumer;
  * Chooses the layout and the match search for the pages of one leaf column. A trial compresses one
  * page in several ways, and the pages until the next trial use the best.
  */
-final class EncodingSelector {
+public final class EncodingSelector {
   /** Every layout is tried on one page in this many. */
   private static final int LAYOUT_TRIAL_INTERVAL_PAGES = 64;
 
@@ -23,7 +23,7 @@ final class EncodingSelector {
   private int pageCount;
 
   /** Rows stay in a level-0 file for a minute, so only the default match search is tried. */
-  EncodingSelector(int level) {
+  public EncodingSelector(int level) {
     searches = level == 0 ? List.of(MatchSearch.DEFAULT) : List.of(MatchSearch.values());
   }
 
@@ -31,7 +31,7 @@ final class EncodingSelector {
    * Compresses the body that {@code encoder} starts in {@code codec} for one of {@code candidates},
    * which are ordered from the fastest to decode, and returns that layout.
    */
-  ValueLayout compressPage(
+  public ValueLayout compressPage(
       List<ValueLayout> candidates, PageCodec codec, Consumer<ValueLayout> encoder) {
     if (pageCount % FULL_TRIAL_INTERVAL_PAGES == 0 || !candidates.contains(layout)) {
       runTrial(candidates, searches, codec, encoder);

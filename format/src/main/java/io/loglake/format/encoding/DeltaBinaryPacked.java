@@ -1,9 +1,9 @@
-package io.loglake.format;
+package io.loglake.format.encoding;
 
 import java.util.Arrays;
 
 /** Parquet's DELTA_BINARY_PACKED encoding with blocks of four miniblocks of 32 values. */
-final class DeltaBinaryPacked {
+public final class DeltaBinaryPacked {
   private static final int MINIBLOCK_SIZE = 32;
   private static final int MINIBLOCK_COUNT = 4;
   private static final int BLOCK_SIZE = MINIBLOCK_SIZE * MINIBLOCK_COUNT;
@@ -14,7 +14,7 @@ final class DeltaBinaryPacked {
   private DeltaBinaryPacked() {}
 
   /** Encodes integers of {@code valueBytes} bytes; deltas wrap around at that width. */
-  static void encode(
+  public static void encode(
       long[] values, int count, int valueBytes, boolean isByteAligned, ByteSink sink) {
     sink.writeVarLong(BLOCK_SIZE);
     sink.writeVarLong(MINIBLOCK_COUNT);
@@ -106,7 +106,7 @@ final class DeltaBinaryPacked {
   }
 
   /** Decodes what {@link #encode} wrote into {@code values}, starting at {@code offset}. */
-  static void decode(ByteSource source, int valueBytes, long[] values, int offset) {
+  public static void decode(ByteSource source, int valueBytes, long[] values, int offset) {
     source.readVarInt();
     source.readVarInt();
     int end = offset + source.readVarInt();

@@ -1,4 +1,4 @@
-package io.loglake.format;
+package io.loglake.format.encoding;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,37 +8,37 @@ import java.util.function.Function;
 /**
  * A little-endian input cursor. The array must end with {@link ByteSink#PADDING_BYTES} spare bytes.
  */
-final class ByteSource {
+public final class ByteSource {
   private final byte[] bytes;
   private int position;
 
-  ByteSource(byte[] bytes) {
+  public ByteSource(byte[] bytes) {
     this.bytes = bytes;
   }
 
-  byte[] getArray() {
+  public byte[] getArray() {
     return bytes;
   }
 
-  int getPosition() {
+  public int getPosition() {
     return position;
   }
 
   /** Skips {@code length} bytes and returns the position of the first. */
-  int advance(int length) {
+  public int advance(int length) {
     position += length;
     return position - length;
   }
 
-  int readByte() {
+  public int readByte() {
     return bytes[position++] & 0xFF;
   }
 
-  int readInt() {
+  public int readInt() {
     return (int) ByteSink.INTS.get(bytes, advance(Integer.BYTES));
   }
 
-  long readVarLong() {
+  public long readVarLong() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
       byte next = bytes[position++];
@@ -49,16 +49,16 @@ final class ByteSource {
     }
   }
 
-  int readVarInt() {
+  public int readVarInt() {
     return Math.toIntExact(readVarLong());
   }
 
-  long readZigZag() {
+  public long readZigZag() {
     long value = readVarLong();
     return (value >>> 1) ^ -(value & 1);
   }
 
-  <T> List<T> readList(Function<ByteSource, T> elementReader) {
+  public <T> List<T> readList(Function<ByteSource, T> elementReader) {
     List<T> elements = new ArrayList<>();
     for (int remaining = readVarInt(); remaining > 0; remaining--) {
       elements.add(elementReader.apply(this));
@@ -66,7 +66,7 @@ final class ByteSource {
     return elements;
   }
 
-  byte[] readLengthPrefixed() {
+  public byte[] readLengthPrefixed() {
     int start = advance(readVarInt());
     return Arrays.copyOfRange(bytes, start, position);
   }

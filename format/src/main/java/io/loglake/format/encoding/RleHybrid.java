@@ -1,4 +1,4 @@
-package io.loglake.format;
+package io.loglake.format.encoding;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Parquet's hybrid of run-length encoding and bit packing, for bit widths 1, 2, 4, 8 and 16. */
-final class RleHybrid {
+public final class RleHybrid {
   private static final int GROUP_SIZE = 8;
 
   /** A shorter run saves less than its header and that of the next literal run cost. */
@@ -17,7 +17,7 @@ final class RleHybrid {
 
   private RleHybrid() {}
 
-  static void encode(int[] values, int count, int bitWidth, ByteSink sink) {
+  public static void encode(int[] values, int count, int bitWidth, ByteSink sink) {
     int minRunLength = bitWidth < 8 ? MIN_NARROW_RUN_LENGTH : MIN_NARROW_RUN_LENGTH / 2;
     int probeStride = minRunLength / 3;
     int literalStart = 0;
@@ -47,7 +47,7 @@ final class RleHybrid {
   }
 
   /** Encodes levels of 1 or 2 bits, one a byte. It overwrites the word that follows them. */
-  static void encodeLevels(byte[] levels, int count, int bitWidth, ByteSink sink) {
+  public static void encodeLevels(byte[] levels, int count, int bitWidth, ByteSink sink) {
     ByteSink.LONGS.set(levels, count, 0L);
     int literalStart = 0;
     for (int position = 0; position + MIN_NARROW_RUN_LENGTH <= count; ) {
@@ -98,7 +98,7 @@ final class RleHybrid {
   }
 
   /** Encodes all values as runs, however short. */
-  static void encodeRuns(int[] values, int count, int bitWidth, ByteSink sink) {
+  public static void encodeRuns(int[] values, int count, int bitWidth, ByteSink sink) {
     for (int start = 0, end = 1; start < count; start = end++) {
       while (end < count && values[end] == values[start]) {
         end++;
@@ -107,7 +107,7 @@ final class RleHybrid {
     }
   }
 
-  static void writeRun(int value, int length, int bitWidth, ByteSink sink) {
+  public static void writeRun(int value, int length, int bitWidth, ByteSink sink) {
     sink.writeVarLong((long) length << 1);
     sink.write(value);
     if (bitWidth > 8) {
@@ -155,7 +155,7 @@ final class RleHybrid {
   }
 
   /** Decodes {@code count} values into {@code values}, starting at {@code offset}. */
-  static void decode(ByteSource source, int bitWidth, int[] values, int offset, int count) {
+  public static void decode(ByteSource source, int bitWidth, int[] values, int offset, int count) {
     byte[] bytes = source.getArray();
     int end = offset + count;
     for (int position = offset, length; position < end; position += length) {
@@ -171,7 +171,7 @@ final class RleHybrid {
     }
   }
 
-  static int readRunValue(ByteSource source, int bitWidth) {
+  public static int readRunValue(ByteSource source, int bitWidth) {
     return bitWidth > 8 ? source.readByte() | source.readByte() << 8 : source.readByte();
   }
 

@@ -1,4 +1,4 @@
-package io.loglake.format;
+package io.loglake.format.encoding;
 
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
@@ -19,20 +19,20 @@ import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 
 /** Maps table columns to Parquet's schema. */
-final class ParquetSchema {
+public final class ParquetSchema {
   private static final int MAX_INT32_PRECISION = 9;
   private static final String MAP_ENTRY_NAME = "key_value";
 
   /** A primitive column of a file. A map has two, its keys and its values. */
-  record Leaf(int fieldId, List<String> path, DataType type, int maxDefinitionLevel) {
-    boolean isRepeated() {
+  public record Leaf(int fieldId, List<String> path, DataType type, int maxDefinitionLevel) {
+    public boolean isRepeated() {
       return path.size() > 1;
     }
   }
 
   private ParquetSchema() {}
 
-  static List<Leaf> getLeaves(Column column) {
+  public static List<Leaf> getLeaves(Column column) {
     int level = column.nullable() ? 1 : 0;
     if (column.type().kind() != TypeKind.MAP) {
       return List.of(new Leaf(column.fieldId(), List.of(column.name()), column.type(), level));
@@ -51,11 +51,11 @@ final class ParquetSchema {
   }
 
   /** Returns the bit width of levels up to {@code maxLevel}. */
-  static int getLevelBits(int maxLevel) {
+  public static int getLevelBits(int maxLevel) {
     return Integer.SIZE - Integer.numberOfLeadingZeros(maxLevel);
   }
 
-  static Type getPhysicalType(DataType type) {
+  public static Type getPhysicalType(DataType type) {
     return switch (type.kind()) {
       case BOOLEAN -> Type.BOOLEAN;
       case INTEGER, DATE -> Type.INT32;
@@ -68,7 +68,7 @@ final class ParquetSchema {
     };
   }
 
-  static List<SchemaElement> createElements(List<Column> columns) {
+  public static List<SchemaElement> createElements(List<Column> columns) {
     List<SchemaElement> elements = new ArrayList<>();
     elements.add(new SchemaElement("table").setNum_children(columns.size()));
     for (Column column : columns) {

@@ -1,11 +1,11 @@
-package io.loglake.format;
+package io.loglake.format.encoding;
 
 /**
  * The parameters of zstd's match finder at its fastest level. A match that saves less than its
  * offset and length cost makes a page larger, so no setting is the best for all columns; see
  * journal/design/file-format.md.
  */
-enum MatchSearch {
+public enum MatchSearch {
   DEFAULT(6, 11),
   /** Few matches, for values that entropy coding compresses better. */
   SPARSE(7, 6),

@@ -1,4 +1,4 @@
-package io.loglake.cache;
+package io.loglake.cache.dictionary;
 
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;

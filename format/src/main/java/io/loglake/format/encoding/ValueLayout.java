@@ -1,9 +1,9 @@
-package io.loglake.format;
+package io.loglake.format.encoding;
 
 import org.apache.parquet.format.Encoding;
 
 /** The ways in which the writer can encode the values of a page. */
-enum ValueLayout {
+public enum ValueLayout {
   PLAIN(Encoding.PLAIN),
   BYTE_STREAM_SPLIT(Encoding.BYTE_STREAM_SPLIT),
   /** Differences in the fewest bits, for values that zstd cannot compress further. */
@@ -26,7 +26,7 @@ enum ValueLayout {
     this.encoding = encoding;
   }
 
-  Encoding getEncoding() {
+  public Encoding getEncoding() {
     return encoding;
   }
 }

@@ -1,4 +1,4 @@
-package io.loglake.format;
+package io.loglake.format.encoding;
 
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
@@ -10,21 +10,21 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** A growable little-endian output buffer. */
-final class ByteSink extends OutputStream {
-  static final VarHandle LONGS =
+public final class ByteSink extends OutputStream {
+  public static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  static final VarHandle INTS =
+  public static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** Spare bytes after the content, so that codecs can access whole words at its end. */
-  static final int PADDING_BYTES = 40;
+  public static final int PADDING_BYTES = 40;
 
   private byte[] bytes = new byte[256];
   private int size;
   private final List<Integer> sectionEnds = new ArrayList<>();
 
   /** Returns up to eight of the {@code length} bytes at {@code position}, padded with zeros. */
-  static long readPartialWord(byte[] bytes, int position, int length) {
+  public static long readPartialWord(byte[] bytes, int position, int length) {
     int byteCount = Math.min(length, Long.BYTES);
     if (position + Long.BYTES <= bytes.length) {
       // Two shifts, because one shift by 64 would not clear the word.
@@ -38,7 +38,7 @@ final class ByteSink extends OutputStream {
   }
 
   /** Ends a section: a part of the content whose bytes are distributed unlike the next part's. */
-  void endSection() {
+  public void endSection() {
     if (size > (sectionEnds.isEmpty() ? 0 : sectionEnds.getLast())) {
       sectionEnds.add(size);
     }
@@ -48,25 +48,27 @@ final class ByteSink extends OutputStream {
     return sectionEnds;
   }
 
-  void clear() {
+  public void clear() {
     size = 0;
     sectionEnds.clear();
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 
-  byte[] getArray() {
+  public byte[] getArray() {
     return bytes;
   }
 
-  void setSize(int newSize) {
+  public void setSize(int newSize) {
     size = newSize;
   }
 
-  /** Makes room for {@code length} more bytes and the padding, and returns the backing array. */
-  byte[] reserve(int length) {
+  /**
+   * Ensures capacity for {@code length} more bytes and the padding, and returns the backing array.
+   */
+  public byte[] reserve(int length) {
     int capacity = Math.addExact(size + PADDING_BYTES, length);
     if (capacity > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(capacity, 2 * bytes.length));
@@ -90,12 +92,12 @@ final class ByteSink extends OutputStream {
     size += length;
   }
 
-  void writeInt(int value) {
+  public void writeInt(int value) {
     INTS.set(reserve(Integer.BYTES), size, value);
     size += Integer.BYTES;
   }
 
-  void writeVarLong(long value) {
+  public void writeVarLong(long value) {
     byte[] target = reserve(10);
     while ((value & ~0x7FL) != 0) {
       target[size++] = (byte) (value | 0x80);
@@ -104,21 +106,21 @@ final class ByteSink extends OutputStream {
     target[size++] = (byte) value;
   }
 
-  void writeZigZag(long value) {
+  public void writeZigZag(long value) {
     writeVarLong((value << 1) ^ (value >> 63));
   }
 
-  void writeLengthPrefixed(byte[] value) {
+  public void writeLengthPrefixed(byte[] value) {
     writeVarLong(value.length);
     write(value);
   }
 
-  <T> void writeList(List<T> elements, Consumer<T> elementWriter) {
+  public <T> void writeList(List<T> elements, Consumer<T> elementWriter) {
     writeVarLong(elements.size());
     elements.forEach(elementWriter);
   }
 
-  byte[] toByteArray() {
+  public byte[] toByteArray() {
     return Arrays.copyOf(bytes, size);
   }
 }

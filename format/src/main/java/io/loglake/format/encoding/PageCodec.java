@@ -1,4 +1,4 @@
-package io.loglake.format;
+package io.loglake.format.encoding;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -20,7 +20,7 @@ import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /** Compresses and checksums pages. Instances are pooled, because they hold native zstd contexts. */
-final class PageCodec implements AutoCloseable {
+public final class PageCodec implements AutoCloseable {
   private static final Deque<PageCodec> POOL = new ConcurrentLinkedDeque<>();
   // Higher levels cost time and gain little on pages this small; see journal/design/file-format.md.
   private static final int COMPRESSION_LEVEL = 1;
@@ -34,17 +34,17 @@ final class PageCodec implements AutoCloseable {
   private int[] intScratch = new int[0];
 
   /** A decompressed page. {@code body} is valid until the codec's next call. */
-  record Page(PageHeader header, ByteSource body) {}
+  public record Page(PageHeader header, ByteSource body) {}
 
   private PageCodec() {}
 
-  static PageCodec acquire() {
+  public static PageCodec acquire() {
     PageCodec codec = POOL.pollFirst();
     return codec == null ? new PageCodec() : codec;
   }
 
   /** Returns the emptied buffer that {@link #compressBody} reads. */
-  ByteSink startBody() {
+  public ByteSink startBody() {
     body.clear();
     return body;
   }
@@ -53,7 +53,7 @@ final class PageCodec implements AutoCloseable {
    * Compresses each section of the body as one zstd frame, with its own entropy tables, and returns
    * the compressed length.
    */
-  int compressBody(MatchSearch search) {
+  public int compressBody(MatchSearch search) {
     compressor.setMinMatch(search.minMatchBytes).setHashLog(search.hashTableBits);
     compressed.clear();
     int start = 0;
@@ -81,13 +81,13 @@ final class PageCodec implements AutoCloseable {
   }
 
   /** Returns the header of the compressed body, without the part that depends on the page type. */
-  PageHeader createHeader(PageType type) {
+  public PageHeader createHeader(PageType type) {
     return new PageHeader(type, body.size(), compressed.size())
         .setCrc(computeCrc(compressed.getArray(), 0, compressed.size()));
   }
 
   /** Returns {@code header} followed by the compressed body. */
-  byte[] finishPage(PageHeader header) {
+  public byte[] finishPage(PageHeader header) {
     ByteSink page = startBody();
     try {
       Util.writePageHeader(header, page);
@@ -99,7 +99,7 @@ final class PageCodec implements AutoCloseable {
   }
 
   /** Verifies and decompresses the page at {@code bytes[offset..offset + length)}. */
-  Page readPage(byte[] bytes, int offset, int length) {
+  public Page readPage(byte[] bytes, int offset, int length) {
     PageHeader header = new PageHeader();
     try {
       // Util.readPageHeader formats an error message for every header, valid or not.
@@ -119,13 +119,13 @@ final class PageCodec implements AutoCloseable {
   }
 
   /** Returns a reused array for decoding, of at least {@code length} arbitrary elements. */
-  long[] getLongScratch(int length) {
+  public long[] getLongScratch(int length) {
     longScratch = longScratch.length < length ? new long[length] : longScratch;
     return longScratch;
   }
 
   /** As {@link #getLongScratch}. */
-  int[] getIntScratch(int length) {
+  public int[] getIntScratch(int length) {
     if (length > MAX_POOLED_BUFFER_BYTES / Integer.BYTES) {
       return new int[length];
     }
@@ -134,7 +134,7 @@ final class PageCodec implements AutoCloseable {
   }
 
   /** Returns the compressed body as an index block: a CRC-32 and a zstd frame. */
-  byte[] finishBlock() {
+  public byte[] finishBlock() {
     compressBody(MatchSearch.DEFAULT);
     ByteSink block = startBody();
     block.writeInt(computeCrc(compressed.getArray(), 0, compressed.size()));
@@ -142,7 +142,7 @@ final class PageCodec implements AutoCloseable {
     return block.toByteArray();
   }
 
-  ByteSource readBlock(byte[] bytes, int offset, int length) {
+  public ByteSource readBlock(byte[] bytes, int offset, int length) {
     int start = offset + Integer.BYTES;
     verifyCrc(bytes, start, length - Integer.BYTES, (int) ByteSink.INTS.get(bytes, offset));
     return decompress(
@@ -150,7 +150,7 @@ final class PageCodec implements AutoCloseable {
   }
 
   /** Returns the decompressed size of the block at {@code bytes[offset..offset + length)}. */
-  static int getBlockContentBytes(byte[] bytes, int offset, int length) {
+  public static int getBlockContentBytes(byte[] bytes, int offset, int length) {
     return Math.toIntExact(
         Zstd.getFrameContentSize(bytes, offset + Integer.BYTES, length - Integer.BYTES));
   }
@@ -178,7 +178,7 @@ final class PageCodec implements AutoCloseable {
   /**
    * Runs {@code decoder} with a pooled codec and reports any failure as corruption of {@code path}.
    */
-  static <T> T decode(String path, Function<PageCodec, T> decoder) {
+  public static <T> T decode(String path, Function<PageCodec, T> decoder) {
     try (PageCodec codec = acquire()) {
       return decoder.apply(codec);
     } catch (LogLakeException exception) {

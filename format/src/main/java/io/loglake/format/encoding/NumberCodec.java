@@ -1,4 +1,4 @@
-package io.loglake.format;
+package io.loglake.format.encoding;
 
 import io.loglake.core.type.DataType;
 import java.nio.ByteBuffer;
@@ -10,13 +10,13 @@ import org.apache.parquet.format.Encoding;
 /**
  * The encodings of fixed-width values. A double is its bits; {@code valueBytes} 0 means BOOLEAN.
  */
-final class NumberCodec {
+public final class NumberCodec {
   private static final int DENSITY_SAMPLE_STRIDE = 8;
   private static final int MIN_DENSE_CHANGE_COUNT = 16;
 
   private NumberCodec() {}
 
-  static int getValueBytes(DataType type) {
+  public static int getValueBytes(DataType type) {
     return switch (ParquetSchema.getPhysicalType(type)) {
       case BOOLEAN -> 0;
       case INT32 -> Integer.BYTES;
@@ -25,7 +25,7 @@ final class NumberCodec {
   }
 
   /** Returns the layouts that suit {@code type}, the fastest to decode first. */
-  static List<ValueLayout> getLayouts(DataType type) {
+  public static List<ValueLayout> getLayouts(DataType type) {
     return switch (type.kind()) {
       case BOOLEAN -> List.of(ValueLayout.PLAIN);
       case DOUBLE -> List.of(ValueLayout.PLAIN, ValueLayout.BYTE_STREAM_SPLIT);
@@ -36,7 +36,8 @@ final class NumberCodec {
     };
   }
 
-  static void encode(ValueLayout layout, long[] values, int count, int valueBytes, ByteSink sink) {
+  public static void encode(
+      ValueLayout layout, long[] values, int count, int valueBytes, ByteSink sink) {
     Encoding encoding = layout.getEncoding();
     if (encoding == Encoding.DELTA_BINARY_PACKED) {
       DeltaBinaryPacked.encode(
@@ -92,7 +93,7 @@ final class NumberCodec {
     }
   }
 
-  static void decode(
+  public static void decode(
       Encoding encoding, ByteSource source, int valueBytes, long[] values, int offset, int count) {
     byte[] bytes = source.getArray();
     int start = source.getPosition();

@@ -1,10 +1,11 @@
-package io.loglake.format;
+package io.loglake.format.encoding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.Vectors;
+import io.loglake.format.TextCodec;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;

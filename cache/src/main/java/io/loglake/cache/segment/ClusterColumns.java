@@ -1,8 +1,7 @@
-package io.loglake.cache.order;
+package io.loglake.cache.segment;
 
-import com.google.common.hash.Hashing;
-import io.loglake.cache.dictionary.Repeats;
-import io.loglake.cache.segment.Segment;
+import io.loglake.cache.order.RowHashes;
+import io.loglake.cache.order.RowOrder;
 import io.loglake.cache.source.FileReaders;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -13,18 +12,12 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
-import io.loglake.core.vector.BytesVector;
-import io.loglake.core.vector.ColumnVector;
-import io.loglake.core.vector.DictionaryVector;
-import io.loglake.core.vector.LongVector;
-import io.loglake.format.DensePage;
 import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Clock;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -138,47 +131,6 @@ public final class ClusterColumns {
     }
   }
 
-  /**
-   * Returns a number for each row of {@code part} that is equal for equal values, however they are
-   * encoded. It is the value of an integer, and {@code Long.MIN_VALUE} for NULL.
-   */
-  static long[] hashValues(DensePage part) {
-    ColumnVector values = part.values();
-    long[] hashes;
-    if (values instanceof LongVector numbers) {
-      hashes = numbers.values();
-    } else {
-      hashes = new long[values.size()];
-      Repeats repeats = new Repeats();
-      int count = repeats.findSequences(values);
-      int[] starts = repeats.listStarts();
-      for (int index = 0; index < count; index++) {
-        Arrays.fill(
-            hashes,
-            starts[index],
-            starts[index + 1],
-            values instanceof DictionaryVector encoded
-                ? hashText(encoded.dictionary(), encoded.codes()[starts[index]])
-                : hashText((BytesVector) values, starts[index]));
-      }
-    }
-    if (part.presence() == null) {
-      return hashes;
-    }
-    long[] rowHashes = new long[part.rowCount()];
-    int[] indexes = part.listValueIndexes();
-    for (int row = 0; row < indexes.length; row++) {
-      rowHashes[row] = indexes[row] < 0 ? Long.MIN_VALUE : hashes[indexes[row]];
-    }
-    return rowHashes;
-  }
-
-  private static long hashText(BytesVector text, int position) {
-    return Hashing.farmHashFingerprint64()
-        .hashBytes(text.bytes(), text.offsets()[position], text.getLength(position))
-        .asLong();
-  }
-
   private synchronized void sampleFile(TableSchema schema, DataFile file) {
     if (clock.millis() - lastAttemptMillis > RETRY_INTERVAL_MILLIS) {
       sampledPaths.clear();
@@ -221,12 +173,12 @@ public final class ClusterColumns {
                 .thenCompose(
                     reader -> reader.fetchRows(columns, rows, FileReaders.INDEX_PRIORITY)));
 
-    long[] keys = hashValues(sample.decodeDensePage(0, null));
+    long[] keys = RowHashes.hashValues(sample.decodeDensePage(0, null));
     Column best = null;
     int bestCount = 1;
     long[] bestValues = keys;
     for (int index = 2; index < columns.size(); index++) {
-      long[] values = hashValues(sample.decodeDensePage(index, null));
+      long[] values = RowHashes.hashValues(sample.decodeDensePage(index, null));
       int distinctCount = isStable(keys, values) ? new LongOpenHashSet(values).size() : 0;
       if (distinctCount > bestCount) {
         best = columns.get(index);
@@ -238,7 +190,7 @@ public final class ClusterColumns {
     if (best != null
         && !best.equals(column)
         && !arePausesEnough(
-            keys, hashValues(sample.decodeDensePage(1, null)), bestValues, bestCount)) {
+            keys, RowHashes.hashValues(sample.decodeDensePage(1, null)), bestValues, bestCount)) {
       LOGGER.info("Found the cluster column: name={}, sampledFile={}", best.name(), file.path());
       column = best;
     }
