@@ -35,9 +35,6 @@ import java.util.stream.Gatherers;
  * closing.
  */
 public final class BlobObjectStore implements ObjectStore {
-  /** Deletes and replica checks cover the target nodes and the first handoff nodes. */
-  static final int NEARBY_NODE_COUNT = 2 * Placement.REPLICA_COUNT;
-
   static final int STAT_BATCH_SIZE = 2000;
 
   private static final int MAX_CONCURRENT_UPLOADS = 8;
@@ -76,7 +73,17 @@ public final class BlobObjectStore implements ObjectStore {
 
   /** Returns the nodes that hold the replicas of {@code path} while all nodes are up. */
   public List<NodeInfo> listTargetNodes(String path) {
-    return placement.selectNodes(path, Placement.REPLICA_COUNT, _ -> true);
+    return placement.selectTargets(path, _ -> true);
+  }
+
+  /** Reads the replicas of {@code service}, which runs in this process, without a socket. */
+  public void attachLocalService(BlobService service) {
+    peers.attachLocalService(service);
+  }
+
+  @Override
+  public boolean isLocal(String path) {
+    return listTargetNodes(path).stream().anyMatch(node -> peers.getPeer(node).isLocal());
   }
 
   /** Returns the cause and the remedy if too few blob nodes are registered for any write. */
@@ -249,8 +256,7 @@ public final class BlobObjectStore implements ObjectStore {
                 deleteFromNodes(placement.getLiveNodes(), path + BlobProtocol.MARKER_SUFFIX);
               }
               deleteFromNodes(
-                  placement.selectNodes(
-                      path, NEARBY_NODE_COUNT, node -> node.state() != NodeInfo.State.DOWN),
+                  placement.selectNearbyNodes(path, node -> node.state() != NodeInfo.State.DOWN),
                   path);
               return true;
             })
@@ -351,9 +357,9 @@ public final class BlobObjectStore implements ObjectStore {
     return runBlocking(
         () -> {
           BlobProtocol.validatePath(path);
-          ReplicaReport nearby =
-              checkNodes(path, placement.selectNodes(path, NEARBY_NODE_COUNT, _ -> true));
-          return nearby.isFullyReplicated() || placement.getNodes().size() <= NEARBY_NODE_COUNT
+          ReplicaReport nearby = checkNodes(path, placement.selectNearbyNodes(path, _ -> true));
+          return nearby.isFullyReplicated()
+                  || placement.getNodes().size() <= placement.getNearbyNodeCount(path)
               ? nearby
               : checkNodes(path, placement.getNodes());
         });

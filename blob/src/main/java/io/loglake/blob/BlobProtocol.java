@@ -42,20 +42,27 @@ final class BlobProtocol {
 
   static final RpcMethod WRITE = new RpcMethod("blob.write", true);
   static final RpcMethod WRITE_REPLACEMENT = new RpcMethod("blob.write_replacement", true);
-  static final RpcMethod READ = new RpcMethod("blob.read", true);
-  static final RpcMethod READ_SMALL = new RpcMethod("blob.read_small", false);
-  static final RpcMethod STAT = new RpcMethod("blob.stat", false);
+  static final RpcMethod READ = new RpcMethod("blob.read", true).withRelay();
+  static final RpcMethod READ_SMALL = new RpcMethod("blob.read_small", false).withRelay();
+  static final RpcMethod STAT = new RpcMethod("blob.stat", false).withRelay();
   static final RpcMethod LIST = new RpcMethod("blob.list", true);
   static final RpcMethod DELETE = new RpcMethod("blob.delete", false);
-  static final RpcMethod REPLICATE = new RpcMethod("blob.replicate", false);
+  static final RpcMethod REPLICATE = new RpcMethod("blob.replicate", false).withRelay();
   static final RpcMethod START_REPAIR = new RpcMethod("blob.start_repair", false);
   static final RpcMethod GET_DISK_STATUS = new RpcMethod("blob.get_disk_status", false);
 
   /** Lists the objects and markers that the calling node should hold. */
   static final RpcMethod LIST_SHARE = new RpcMethod("blob.list_share", true);
 
-  /** As {@link #REPLICATE}, for objects with one replica, whose copy may use reserved space. */
-  static final RpcMethod REPLICATE_URGENTLY = new RpcMethod("blob.replicate_urgently", false);
+  /** As {@link #REPLICATE}, for objects with one replica, whose copy precedes the others. */
+  static final RpcMethod REPLICATE_FIRST = new RpcMethod("blob.replicate_first", false).withRelay();
+
+  /** As {@link #REPLICATE_FIRST}, and the copy may use reserved space. */
+  static final RpcMethod REPLICATE_URGENTLY =
+      new RpcMethod("blob.replicate_urgently", false).withRelay();
+
+  /** Lists the paths whose deletion the node remembers. */
+  static final RpcMethod LIST_DELETED = new RpcMethod("blob.list_deleted", true);
 
   static final RpcMethod REMOVE_MEMBER = new RpcMethod("blob.remove_member", false);
 
@@ -97,13 +104,15 @@ final class BlobProtocol {
    * @param reservedBytes the part of {@code availableBytes} that handoff copies leave free
    * @param lostPaths the requested paths whose loss the disk has accepted; null from an earlier
    *     version
+   * @param isUnverified as in {@link WriteResponse}
    */
   record StatResponse(
       List<ReplicaState> states,
       long availableBytes,
       long reservedBytes,
       @Nullable String nodeId,
-      @Nullable List<String> lostPaths)
+      @Nullable List<String> lostPaths,
+      boolean isUnverified)
       implements NodeResponse {}
 
   record ObjectList(List<ObjectInfo> objects, @Nullable DiskState disk) implements NodeResponse {

@@ -76,12 +76,12 @@ public final class BlobService implements AutoCloseable {
       Setting.ofDuration(
           "blob.repair_delay",
           "1m",
-          "How long a node is down or draining before its replicas are rebuilt elsewhere.");
+          "How long a node is down or draining before its replicas are rebuilt elsewhere. While over a fifth of the blob nodes are down, objects with two live replicas wait 15 times as long.");
   public static final Setting<Long> REPAIR_RATE =
       Setting.ofBytes(
               "blob.repair_rate",
               "24MiB",
-              "Bytes per second that a node fetches for repair and rebalancing.")
+              "Bytes per second that a node fetches for repair and rebalancing while scans are fast; see `query.target_latency`. Objects with one replica left have the same rate again.")
           .requirePositive();
   public static final Setting<Duration> SCRUB_INTERVAL =
       Setting.ofDuration(
@@ -156,6 +156,7 @@ public final class BlobService implements AutoCloseable {
     fetcher =
         new ReplicaFetcher(
             context,
+            membership,
             placement,
             store,
             new BlobObjectStore(
@@ -296,6 +297,9 @@ public final class BlobService implements AutoCloseable {
             submitTask(
                 maintenancePool, 0, () -> handleListShare(Json.decode(bytes, NodeInfo.class))));
     server.registerHandler(
+        BlobProtocol.LIST_DELETED,
+        _ -> submitTask(lookupPool, 1, () -> Json.encode(store.listDeletedPaths())));
+    server.registerHandler(
         BlobProtocol.REMOVE_MEMBER,
         bytes ->
             submitTask(writePool, 0, () -> handleRemoveMember(Json.decode(bytes, String.class))));
@@ -309,8 +313,12 @@ public final class BlobService implements AutoCloseable {
                   store.deleteObject(Json.decode(bytes, String.class));
                   return Json.encode(true);
                 }));
-    server.registerHandler(BlobProtocol.REPLICATE, bytes -> handleReplicate(bytes, false));
-    server.registerHandler(BlobProtocol.REPLICATE_URGENTLY, bytes -> handleReplicate(bytes, true));
+    server.registerHandler(
+        BlobProtocol.REPLICATE, bytes -> handleReplicate(bytes, ReplicaFetcher.Priority.REPAIR));
+    server.registerHandler(
+        BlobProtocol.REPLICATE_URGENTLY,
+        bytes -> handleReplicate(bytes, ReplicaFetcher.Priority.CRITICAL));
+server.registerHandler(BlobProtocol.REPLICATE_FIRST, bytes -> handleReplicate(bytes, ReplicaFetcher.Priority.SECOND_REPLICA));
     server.registerHandler(
         BlobProtocol.GET_DISK_STATUS,
         _ -> CompletableFuture.completedFuture(Json.encode(backfill.getDiskStatus())));
@@ -322,11 +330,12 @@ public final class BlobService implements AutoCloseable {
         });
   }
 
-  private CompletableFuture<byte[]> handleReplicate(byte[] bytes, boolean mayUseReserve) {
+  private CompletableFuture<byte[]> handleReplicate(
+      byte[] bytes, ReplicaFetcher.Priority priority) {
     // Other copies could take the space that the objects with one replica need.
-    if (mayUseReserve || !backfill.isFillingNewDisk()) {
+    if (!priority.isOptional || !backfill.isFillingNewDisk()) {
       for (String path : Json.decode(bytes, String[].class)) {
-        var _ = fetcher.fetchReplica(path, mayUseReserve);
+        var _ = fetcher.fetchReplica(path, priority);
       }
     }
     return CompletableFuture.completedFuture(Json.encode(true));
@@ -373,7 +382,8 @@ public final class BlobService implements AutoCloseable {
             store.hasRecentWriteError() ? -1 : store.getAvailableBytes(),
             store.getReserveBytes(),
             disk.getState().nodeId(),
-            request.paths().stream().filter(disk.getLostPaths()::contains).toList()));
+            request.paths().stream().filter(disk.getLostPaths()::contains).toList(),
+            !isDiskAdmitted()));
   }
 
   private CompletableFuture<byte[]> handleWrite(byte[] bytes, boolean isReplacement) {
@@ -401,19 +411,30 @@ public final class BlobService implements AutoCloseable {
         .copy();
   }
 
+  /** Serves a read of a client in this process. Like a remote call, it fails if the disk hangs. */
+  CompletableFuture<byte[]> readLocally(byte[] bytes) {
+    ReadRequest request = ReadRequest.decode(bytes);
+    return submitRead(request.priority(), () -> store.readRanges(request))
+        .orTimeout(BlobProtocol.CALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
   private CompletableFuture<byte[]> handleRead(byte[] bytes) {
     ReadRequest request = ReadRequest.decode(bytes);
-    boolean isLookup = request.priority() == ReadPriority.LOOKUP;
-    long queueLimit = isLookup ? maxBufferedBytes * 3 / 2 : maxBufferedBytes;
-    return submitTask(
-        isLookup ? lookupPool : readPool,
-        request.priority().ordinal(),
+    long queueLimit =
+        request.priority() == ReadPriority.LOOKUP ? maxBufferedBytes * 3 / 2 : maxBufferedBytes;
+    return submitRead(
+        request.priority(),
         () -> {
           while (server.getQueuedResponseBytes() > queueLimit) {
             Thread.sleep(5);
           }
           return store.readRanges(request);
         });
+  }
+
+  private CompletableFuture<byte[]> submitRead(ReadPriority priority, Callable<byte[]> action) {
+    return submitTask(
+        priority == ReadPriority.LOOKUP ? lookupPool : readPool, priority.ordinal(), action);
   }
 
   /**
@@ -427,7 +448,8 @@ public final class BlobService implements AutoCloseable {
     try {
       pool.execute(task);
     } catch (RejectedExecutionException exception) {
-      throw new LogLakeException(ErrorCode.UNAVAILABLE, "The blob service is stopping", exception);
+      return CompletableFuture.failedFuture(
+          new LogLakeException(ErrorCode.UNAVAILABLE, "The blob service is stopping", exception));
     }
     return task.result();
   }

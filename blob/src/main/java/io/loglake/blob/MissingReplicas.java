@@ -97,9 +97,7 @@ record MissingReplicas(
         return true;
       }
       long unreachableCount =
-          placement.selectNodes(path, Placement.REPLICA_COUNT, _ -> true).stream()
-              .filter(census::isUnreachable)
-              .count();
+          placement.selectTargets(path, _ -> true).stream().filter(census::isUnreachable).count();
       return holderCount + unreachableCount < placement.getMinReplicaCount();
     }
   }

@@ -66,9 +66,9 @@ final class ObjectUpload {
   }
 
   /**
-   * Blocks until the object is durable on three nodes, or on {@code blob.min_replicas} if no
-   * further healthy node accepts it. Repair adds the others then. One replica is on an admitted
-   * disk.
+   * Blocks until the object is durable on as many nodes as it has targets, or on {@code
+   * blob.min_replicas} if no further healthy node accepts it. Repair adds the others then. One
+   * replica is on an admitted disk.
    */
   void writeReplicas() throws InterruptedException {
     try {
@@ -172,14 +172,13 @@ final class ObjectUpload {
     Predicate<NodeInfo> isHealthy =
         node -> node.state() == NodeInfo.State.UP && !peers.getPeer(node).isSuspectForWrites();
     Predicate<NodeInfo> isWithinLimit = _ -> startedNodeIds.size() < MAX_NODE_COUNT;
-    startTransfers(
-        Placement.REPLICA_COUNT, isHealthy.and(node -> !stalledZones.contains(node.zone())));
-    startTransfers(Placement.REPLICA_COUNT, isHealthy);
-    startTransfers(
-        Placement.REPLICA_COUNT, isWithinLimit.and(node -> node.state() != NodeInfo.State.DOWN));
+    int targetCount = placement.getTargetCount(path);
+    startTransfers(targetCount, isHealthy.and(node -> !stalledZones.contains(node.zone())));
+    startTransfers(targetCount, isHealthy);
+    startTransfers(targetCount, isWithinLimit.and(node -> node.state() != NodeInfo.State.DOWN));
     // The membership may be stale, so nodes marked down are the last resort.
     startTransfers(getRequiredCount(), isWithinLimit);
-    if (!isOnAdmittedDisk && writtenCount < BlobObjectStore.NEARBY_NODE_COUNT) {
+    if (!isOnAdmittedDisk && writtenCount < placement.getNearbyNodeCount(path)) {
       startTransfers(writtenCount + 1, isHealthy);
     }
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** A client's calls to blob nodes, with what they reveal about each node's load and health. */
 final class PeerTracker {
@@ -20,16 +21,23 @@ final class PeerTracker {
   private static final long WRITE_SUSPECT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final RpcClient client;
+  private final String localAddress;
   private final String localHost;
   private final MeterRegistry meterRegistry;
   private final String readHop;
   private final Map<String, Peer> peersByAddress = new ConcurrentHashMap<>();
+  private volatile @Nullable BlobService localService;
 
   PeerTracker(RpcClient client, String localAddress, MeterRegistry meterRegistry, String readHop) {
     this.client = client;
+    this.localAddress = localAddress;
     this.localHost = HostAndPort.fromString(localAddress).getHost();
     this.meterRegistry = meterRegistry;
     this.readHop = readHop;
+  }
+
+  void attachLocalService(BlobService service) {
+    localService = service;
   }
 
   Peer getPeer(NodeInfo node) {
@@ -62,11 +70,18 @@ final class PeerTracker {
     }
 
     /**
-     * Returns a number that orders replicas for a read: healthy first, then on this host, then
-     * least busy.
+     * Returns a number that orders replicas for a read: healthy first, then in this process, then
+     * on this host, then least busy.
      */
     long getReadCost() {
-      return (isSuspect() ? 1L << 40 : 0) + (isLocal ? 0 : 1L << 20) + pendingCallCount.get();
+      return (isSuspect() ? 1L << 40 : 0)
+          + (isLocal ? 0 : 1L << 30)
+          + (address.equals(localAddress) ? 0 : 1L << 20)
+          + pendingCallCount.get();
+    }
+
+    boolean isLocal() {
+      return isLocal;
     }
 
     boolean isSuspect() {
@@ -104,8 +119,12 @@ final class PeerTracker {
 
     CompletableFuture<byte[]> call(RpcMethod method, byte[] request) {
       pendingCallCount.incrementAndGet();
+      boolean isRead = method.equals(BlobProtocol.READ) || method.equals(BlobProtocol.READ_SMALL);
+      BlobService service = localService;
       CompletableFuture<byte[]> call =
-          client.call(address, method, request, BlobProtocol.CALL_TIMEOUT);
+          isRead && service != null && address.equals(localAddress)
+              ? service.readLocally(request)
+              : client.call(address, method, request, BlobProtocol.CALL_TIMEOUT);
       var _ =
           call.whenComplete(
               (response, failure) -> {
@@ -113,11 +132,10 @@ final class PeerTracker {
                 if (failure == null) {
                   lastResponseNanos = System.nanoTime();
                   suspectUntilNanos = lastResponseNanos;
-                  if (method.equals(BlobProtocol.WRITE)
-                      || method.equals(BlobProtocol.WRITE_REPLACEMENT)) {
-                    writtenBytes.increment(request.length);
-                  } else {
+                  if (isRead) {
                     readBytes.increment(response.length);
+                  } else {
+                    writtenBytes.increment(request.length);
                   }
                 } else if (LogLakeException.from(failure).getErrorCode() == ErrorCode.UNAVAILABLE) {
                   markSuspect();

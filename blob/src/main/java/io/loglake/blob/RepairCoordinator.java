@@ -9,6 +9,7 @@ import io.loglake.blob.BlobProtocol.StatResponse;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.AbsenceTracker;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
@@ -62,17 +63,17 @@ final class RepairCoordinator implements AutoCloseable {
   private final ReplicaFetcher fetcher;
   private final RpcClient client;
   private final Duration repairInterval;
-  private final Duration repairDelay;
+  private final AbsenceTracker absences;
   private final ByteRateLimiter scrubLimiter;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(2, BackgroundThreads.createFactory("blob-repair-"));
   private final AtomicBoolean isPassRequested = new AtomicBoolean(true);
   private final AtomicLong unsettledObjectCount = new AtomicLong();
-  private final Map<String, Long> absentSinceNanos = new HashMap<>();
   private final Set<String> changedNodeIds = new HashSet<>();
   private Set<String> unsettledPaths = Set.of();
   private List<NodeInfo> lastNodes = List.of();
   private volatile Set<String> excludedNodeIds = Set.of();
+  private Set<String> overdueNodeIds = Set.of();
 
   /** The full nodes that the last check of an object skipped. */
   private final Map<String, Set<String>> fullNodeIdsByPath = new ConcurrentHashMap<>();
@@ -96,7 +97,7 @@ final class RepairCoordinator implements AutoCloseable {
     this.fetcher = fetcher;
     this.client = client;
     repairInterval = context.settings().get(BlobService.REPAIR_INTERVAL);
-    repairDelay = context.settings().get(BlobService.REPAIR_DELAY);
+    absences = new AbsenceTracker(context.settings().get(BlobService.REPAIR_DELAY));
     scrubLimiter = new ByteRateLimiter(context.settings().get(BlobService.SCRUB_RATE));
     context.meterRegistry().gauge("loglake.blob.unsettled.objects", unsettledObjectCount);
   }
@@ -122,9 +123,8 @@ final class RepairCoordinator implements AutoCloseable {
       Set<String> skippedIds =
           Sets.union(excludedNodeIds, fullNodeIdsByPath.getOrDefault(object.path(), Set.of()));
       List<NodeInfo> targets =
-          current.selectNodes(
+          current.selectTargets(
               object.path(),
-              Placement.REPLICA_COUNT,
               other ->
                   other.nodeId().equals(node.nodeId())
                       ? node.state() == NodeInfo.State.UP
@@ -227,9 +227,8 @@ final class RepairCoordinator implements AutoCloseable {
   private boolean isCheckDue(String path) {
     return unsettledPaths.contains(path)
         || placement
-            .selectNodes(
+            .selectNearbyNodes(
                 path,
-                BlobObjectStore.NEARBY_NODE_COUNT,
                 node ->
                     !excludedNodeIds.contains(node.nodeId())
                         || changedNodeIds.contains(node.nodeId()))
@@ -242,19 +241,10 @@ final class RepairCoordinator implements AutoCloseable {
    */
   private void refreshMembership() {
     List<NodeInfo> nodes = placement.getNodes();
-    long nowNanos = System.nanoTime();
-    Set<String> absentIds =
-        nodes.stream()
-            .filter(node -> node.state() != NodeInfo.State.UP)
-            .map(NodeInfo::nodeId)
-            .collect(Collectors.toSet());
-    absentSinceNanos.keySet().retainAll(absentIds);
-    absentIds.forEach(nodeId -> absentSinceNanos.putIfAbsent(nodeId, nowNanos));
-    Set<String> excludedIds =
-        absentSinceNanos.entrySet().stream()
-            .filter(entry -> nowNanos - entry.getValue() >= repairDelay.toNanos())
-            .map(Map.Entry::getKey)
-            .collect(Collectors.toSet());
+    absences.updateNodes(nodes, System.nanoTime());
+    Set<String> excludedIds = absences.getReplacedNodeIds();
+    changedNodeIds.addAll(Sets.symmetricDifference(absences.getOverdueNodeIds(), overdueNodeIds));
+    overdueNodeIds = absences.getOverdueNodeIds();
     changedNodeIds.addAll(Sets.symmetricDifference(excludedIds, excludedNodeIds));
     if (!nodes.equals(lastNodes)) {
       Set<String> nodeIds = nodes.stream().map(NodeInfo::nodeId).collect(Collectors.toSet());
@@ -318,13 +308,31 @@ final class RepairCoordinator implements AutoCloseable {
                   node.state() != NodeInfo.State.DOWN && !node.nodeId().equals(context.nodeId()));
     }
 
+    boolean hasOtherReplica() {
+      return statesByNodeId.entrySet().stream()
+          .anyMatch(
+              entry ->
+                  entry.getValue() == ReplicaState.PRESENT
+                      && !entry.getKey().equals(context.nodeId()));
+    }
+
+    /**
+     * During an outage, an object waits for its nodes to return only while enough others are live,
+     * and this node is not being drained.
+     */
     void selectTargets() {
-      targets =
-          placement.selectNodes(
-              object.path(),
-              Placement.REPLICA_COUNT,
-              node ->
-                  !excludedNodeIds.contains(node.nodeId()) && !fullNodeIds.contains(node.nodeId()));
+      targets = selectTargetsWithout(excludedNodeIds);
+      long liveCount = targets.stream().filter(node -> node.state() != NodeInfo.State.DOWN).count();
+      if (liveCount < Math.max(Placement.DEFAULT_MIN_REPLICA_COUNT, placement.getMinReplicaCount())
+          || excludedNodeIds.contains(context.nodeId())) {
+        targets = selectTargetsWithout(overdueNodeIds);
+      }
+    }
+
+    private List<NodeInfo> selectTargetsWithout(Set<String> nodeIds) {
+      return placement.selectTargets(
+          object.path(),
+          node -> !nodeIds.contains(node.nodeId()) && !fullNodeIds.contains(node.nodeId()));
     }
   }
 
@@ -337,7 +345,8 @@ final class RepairCoordinator implements AutoCloseable {
     }
     Map<NodeInfo, List<String>> pathsToFetch = new HashMap<>();
     Map<NodeInfo, List<String>> urgentPathsToFetch = new HashMap<>();
-    List<String> unsettled = new ArrayList<>();
+    Map<NodeInfo, List<String>> firstPathsToFetch = new HashMap<>();
+List<String> unsettled = new ArrayList<>();
     for (ObjectCheck check : checks) {
       String path = check.object.path();
       if (check.statesByNodeId.containsValue(ReplicaState.DELETED)) {
@@ -345,20 +354,24 @@ final class RepairCoordinator implements AutoCloseable {
         continue;
       }
       int presentCount = 0;
+      boolean needsSecondReplica = !check.hasOtherReplica();
       boolean isSettled = true;
       for (NodeInfo target : check.targets) {
         ReplicaState state = check.statesByNodeId.get(target.nodeId());
         presentCount += state == ReplicaState.PRESENT ? 1 : 0;
         isSettled &= state == ReplicaState.PRESENT || target.state() != NodeInfo.State.UP;
         if (state == ReplicaState.MISSING && target.state() == NodeInfo.State.UP) {
-          pathsToFetch.computeIfAbsent(target, _ -> new ArrayList<>()).add(path);
+          (needsSecondReplica ? firstPathsToFetch : pathsToFetch)
+              .computeIfAbsent(target, _ -> new ArrayList<>())
+              .add(path);
+          needsSecondReplica = false;
         }
       }
       if (check.fullNodeIds.isEmpty()) {
         fullNodeIdsByPath.remove(path);
       } else {
         fullNodeIdsByPath.put(path, check.fullNodeIds);
-        isSettled &= check.targets.size() == Placement.REPLICA_COUNT;
+        isSettled &= check.targets.size() >= Placement.REPLICA_COUNT;
       }
       if (!check.reserveNodes.isEmpty() && !check.hasOtherLiveTarget()) {
         urgentPathsToFetch
@@ -366,9 +379,9 @@ final class RepairCoordinator implements AutoCloseable {
             .add(path);
         isSettled = false;
       }
-      if (presentCount >= Placement.REPLICA_COUNT
+      if (presentCount >= Math.max(Placement.REPLICA_COUNT, check.targets.size())
           && check.targets.stream().noneMatch(node -> node.nodeId().equals(context.nodeId()))) {
-        store.evictReplica(path, () -> areReplicasIntact(path, check.targets));
+        store.evictReplica(path, () -> areReplicasDurable(path, check.targets));
         isSettled = store.getState(path) == ReplicaState.MISSING;
       }
       if (!isSettled) {
@@ -376,7 +389,8 @@ final class RepairCoordinator implements AutoCloseable {
       }
     }
     requestFetches(BlobProtocol.REPLICATE_URGENTLY, urgentPathsToFetch);
-    requestFetches(BlobProtocol.REPLICATE, pathsToFetch);
+    requestFetches(BlobProtocol.REPLICATE_FIRST, firstPathsToFetch);
+requestFetches(BlobProtocol.REPLICATE, pathsToFetch);
     return unsettled;
   }
 
@@ -432,12 +446,21 @@ final class RepairCoordinator implements AutoCloseable {
     return List.copyOf(redirected);
   }
 
-  private boolean areReplicasIntact(String path, List<NodeInfo> nodes) {
+  /** A disk that is not admitted does not count: it may stand in for a missing mount. */
+  private boolean areReplicasDurable(String path, List<NodeInfo> nodes) {
+    var request = new StatRequest(List.of(path), true);
     return nodes.stream()
-        .map(node -> BlobProtocol.fetchState(client, node, path, true))
+        .map(
+            node ->
+                BlobProtocol.callJson(client, node, BlobProtocol.STAT, request, StatResponse.class)
+                    .thenApply(
+                        response ->
+                            response.states().getFirst() == ReplicaState.PRESENT
+                                && !response.isUnverified())
+                    .exceptionally(_ -> false))
         .toList()
         .stream()
-        .allMatch(state -> Futures.await(state).equals(Optional.of(ReplicaState.PRESENT)));
+        .allMatch(Futures::await);
   }
 
   @Override

@@ -168,7 +168,10 @@ final class ReplicaBackfill implements AutoCloseable {
           "it copies under-replicated files: objectCount=" + missing.underReplicatedPaths().size());
       fetchAll(
           missing.underReplicatedPaths(),
-          path -> isPending ? fetcher.fetchReplica(path, true) : fetchUnlessFull(path));
+          path ->
+              isPending
+                  ? fetcher.fetchReplica(path, ReplicaFetcher.Priority.CRITICAL)
+                  : fetchUnlessFull(path));
     }
     if (lacksUnavailableObject) {
       reportUnavailableObjects(missing.unavailablePaths());
@@ -182,7 +185,7 @@ final class ReplicaBackfill implements AutoCloseable {
   /** A full disk lacks the objects that it refused. Repair places their replicas elsewhere. */
   private CompletableFuture<Void> fetchUnlessFull(String path) {
     return fetcher
-        .fetchReplica(path, true)
+        .fetchReplica(path, ReplicaFetcher.Priority.CRITICAL)
         .exceptionallyCompose(
             failure ->
                 LogLakeException.from(failure).getErrorCode() == ErrorCode.DISK_FULL
@@ -329,7 +332,7 @@ final class ReplicaBackfill implements AutoCloseable {
 
   private CompletableFuture<Void> fetchReplica(ObjectInfo object) {
     disk.getStore().checkSpace(object.path(), object.sizeBytes());
-    return fetcher.fetchReplica(object.path(), true);
+    return fetcher.fetchReplica(object.path(), ReplicaFetcher.Priority.BACKFILL);
   }
 
   /** A node that is ready stays ready. */

@@ -40,8 +40,7 @@ final class ReplicaCensus {
    */
   SetMultimap<String, NodeInfo> findHolders(List<String> paths, int sufficientCount) {
     SetMultimap<String, NodeInfo> holders = LinkedHashMultimap.create();
-    addHolders(
-        paths, path -> placement.selectNodes(path, Placement.REPLICA_COUNT, _ -> true), holders);
+    addHolders(paths, path -> placement.selectTargets(path, _ -> true), holders);
     addHolders(
         paths.stream().filter(path -> holders.get(path).size() < sufficientCount).toList(),
         _ -> placement.getNodes(),

@@ -40,7 +40,7 @@ final class ReplicaLocator {
   /** Returns the live target nodes in order of read cost, then the handoff nodes. */
   List<NodeInfo> listLikelyNodes(String path) {
     record Candidate(NodeInfo node, long cost) {}
-    List<NodeInfo> targets = placement.selectNodes(path, Placement.REPLICA_COUNT, _ -> true);
+    List<NodeInfo> targets = placement.selectTargets(path, _ -> true);
     Collections.shuffle(targets, ThreadLocalRandom.current());
     Set<NodeInfo> nodes = new LinkedHashSet<>();
     Optional.ofNullable(foundLocations.getIfPresent(path))
@@ -52,9 +52,7 @@ final class ReplicaLocator {
         .sorted(Comparator.comparingLong(Candidate::cost))
         .forEachOrdered(candidate -> nodes.add(candidate.node()));
     if (targets.stream().anyMatch(node -> node.state() != NodeInfo.State.UP)) {
-      nodes.addAll(
-          placement.selectNodes(
-              path, Placement.REPLICA_COUNT, node -> node.state() == NodeInfo.State.UP));
+      nodes.addAll(placement.selectTargets(path, node -> node.state() == NodeInfo.State.UP));
     }
     return List.copyOf(nodes);
   }

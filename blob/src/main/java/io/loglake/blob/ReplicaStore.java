@@ -156,6 +156,10 @@ final class ReplicaStore {
     return objectCount.get();
   }
 
+  List<String> listDeletedPaths() {
+    return List.copyOf(deletedPaths);
+  }
+
   Set<String> getCorruptPaths() {
     return Set.copyOf(corruptPaths);
   }

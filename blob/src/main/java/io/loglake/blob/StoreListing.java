@@ -1,31 +1,28 @@
 package io.loglake.blob;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import io.loglake.blob.BlobProtocol.ObjectList;
-import io.loglake.blob.BlobProtocol.ReplicaState;
-import io.loglake.blob.BlobProtocol.StatRequest;
-import io.loglake.blob.BlobProtocol.StatResponse;
 import io.loglake.blob.BlobProtocol.WritePart;
 import io.loglake.blob.BlobProtocol.WriteResponse;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /**
  * Lists the objects of all blob nodes, and decides whether a listing is complete.
@@ -38,6 +35,9 @@ import java.util.stream.IntStream;
 final class StoreListing {
   /** A further response can still name members that the earlier ones do not know. */
   private static final Duration GRACE_TIMEOUT = Duration.ofMillis(100);
+
+  /** Each response can have several megabytes. */
+  private static final int MAX_CONCURRENT_DELETION_LISTINGS = 4;
 
   private final Placement placement;
   private final RpcClient client;
@@ -112,42 +112,24 @@ final class StoreListing {
     return mergeLists(fetchCompleteLists(prefix, expectedNodeIds), true);
   }
 
-  /** Returns those of {@code paths} that a node which receives their deletion reports deleted. */
-  Set<String> findDeletedObjects(Set<String> paths) throws InterruptedException {
-    ListMultimap<NodeInfo, String> pathsByNode = ArrayListMultimap.create();
-    for (String path : paths) {
-      placement
-          .selectNodes(
-              path, BlobObjectStore.NEARBY_NODE_COUNT, node -> node.state() != NodeInfo.State.DOWN)
-          .forEach(node -> pathsByNode.put(node, path));
-    }
-    Set<String> deletedPaths = ConcurrentHashMap.newKeySet();
-    var _ =
-        NodeResponses.collect(
-            List.copyOf(pathsByNode.keySet()),
-            node -> collectDeletedPaths(node, pathsByNode.get(node), deletedPaths));
-    return deletedPaths;
+  /**
+   * Returns those of {@code paths} whose deletion a reachable node remembers. It asks all nodes,
+   * because a catalog that awaits its restore lacks the ring by which the deletions were sent.
+   */
+  Set<String> findDeletedObjects(Set<String> paths) {
+    return placement.getLiveNodes().stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_DELETION_LISTINGS, node -> fetchDeletedPaths(node, paths)))
+        .flatMap(List::stream)
+        .collect(Collectors.toSet());
   }
 
-  /** Sends one batch at a time, so that a silent {@code node} costs only one timeout. */
-  private CompletableFuture<Void> collectDeletedPaths(
-      NodeInfo node, List<String> paths, Set<String> deletedPaths) {
-    CompletableFuture<Void> result = CompletableFuture.allOf();
-    for (List<String> batch : Iterables.partition(paths, BlobObjectStore.STAT_BATCH_SIZE)) {
-      var request = new StatRequest(batch, false);
-      result =
-          result
-              .thenCompose(
-                  _ ->
-                      BlobProtocol.callJson(
-                          client, node, BlobProtocol.STAT, request, StatResponse.class))
-              .thenAccept(
-                  response ->
-                      IntStream.range(0, batch.size())
-                          .filter(index -> response.states().get(index) == ReplicaState.DELETED)
-                          .forEach(index -> deletedPaths.add(batch.get(index))));
-    }
-    return result;
+  private List<String> fetchDeletedPaths(NodeInfo node, Set<String> paths) {
+    return Futures.await(
+        BlobProtocol.callJson(client, node, BlobProtocol.LIST_DELETED, true, String[].class)
+            .thenApply(deletedPaths -> Arrays.stream(deletedPaths).filter(paths::contains).toList())
+            .exceptionally(_ -> List.of()));
   }
 
   private Map<String, ObjectList> fetchCompleteLists(String prefix, Set<String> expectedNodeIds)

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
@@ -22,10 +25,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -58,11 +65,30 @@ final class BlobCluster implements AutoCloseable {
               "blob.min_free_space",
               "0"));
   final MemoryDiskCatalog catalog = new MemoryDiskCatalog();
+
+  /** The nodes in this map do not see the properties of {@code catalog}. */
+  final Map<Integer, Map<String, String>> stalePropertiesByIndex = new ConcurrentHashMap<>();
+
+  private final Membership membership = createMembership(() -> catalog.properties);
   final MeterRegistry meterRegistry = new SimpleMeterRegistry();
-  final BlobObjectStore store = new BlobObjectStore(() -> nodes, client, "", meterRegistry);
+  final BlobObjectStore store = new BlobObjectStore(membership, client, "", meterRegistry);
 
   BlobCluster(Path directory) {
     this.directory = directory;
+  }
+
+  private Membership createMembership(Supplier<Map<String, String>> properties) {
+    return new Membership() {
+      @Override
+      public List<NodeInfo> getNodes() {
+        return nodes;
+      }
+
+      @Override
+      public Optional<String> findPropertyValue(String key) {
+        return Optional.ofNullable(properties.get().get(key));
+      }
+    };
   }
 
   /** Returns once the disks of the nodes are admitted. */
@@ -91,10 +117,11 @@ final class BlobCluster implements AutoCloseable {
     BlobDisk disk = BlobDisk.open(context);
     disks.put(index, disk);
     attributesByIndex.put(index, disk.getNodeAttributes());
+    Membership view =
+        createMembership(() -> stalePropertiesByIndex.getOrDefault(index, catalog.properties));
     runningNodes.put(
         index,
-        new RunningNode(
-            server, BlobService.start(context, disk, catalog, () -> nodes, server, client)));
+        new RunningNode(server, BlobService.start(context, disk, catalog, view, server, client)));
     registerNode(index, server.getAddress(), NodeInfo.State.UP);
   }
 
@@ -133,12 +160,26 @@ final class BlobCluster implements AutoCloseable {
 
   /** Returns the indexes of all nodes in the placement order of {@code path}. */
   int[] rankNodes(String path) {
-    return new Placement(() -> nodes)
+    return new Placement(membership)
         .selectNodes(path, nodes.size(), _ -> true).stream().mapToInt(nodes::indexOf).toArray();
   }
 
   void waitForReason(int index, String expectedText) {
     waitUntil(() -> getService(index).findWaitReason().orElse("").contains(expectedText));
+  }
+
+  /** Returns a client in the process of a node, whose calls over the network all fail. */
+  BlobObjectStore createDisconnectedClient(int index) {
+    BlobObjectStore localStore =
+        new BlobObjectStore(
+            membership,
+            (_, _, _, _) ->
+                CompletableFuture.failedFuture(
+                    new LogLakeException(ErrorCode.UNAVAILABLE, "No network")),
+            getServer(index).getAddress(),
+            meterRegistry);
+    localStore.attachLocalService(runningNodes.get(index).service());
+    return localStore;
   }
 
   NettyRpcServer getServer(int index) {
@@ -195,7 +236,7 @@ final class BlobCluster implements AutoCloseable {
         index,
         new NodeInfo(
             "blob-" + index,
-            Set.of(Role.BLOB),
+            Set.of(Role.BLOB, Role.QUERY),
             "zone-" + index % 3,
             address,
             1,

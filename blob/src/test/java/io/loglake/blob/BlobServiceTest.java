@@ -8,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.BackgroundSlowdown;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -300,6 +302,92 @@ class BlobServiceTest {
     expectedObjects.remove("a");
     writeObject("b", 2 * MIB);
     assertAllReadable();
+  }
+
+  @Test
+  void acceptsCatalogBackupOnFullDisks() {
+    cluster.settings.put("blob.max_size", "1");
+    cluster.startNodes(3);
+    assertFails(() -> writeObject("a", MIB), ErrorCode.DISK_FULL);
+    writeObject("catalog-backups/a", MIB);
+    assertAllReadable();
+  }
+
+  @Test
+  void refusesQuorumListingWithoutMajority() {
+    cluster.startNodes(3);
+    cluster.waitUntilCaughtUp();
+    writeObject("a", 100);
+    cluster.stopNode(0);
+    assertThat(Futures.await(cluster.store.listObjectsFromQuorum(""))).hasSize(1);
+    cluster.stopNode(1);
+    assertFails(
+        () -> Futures.await(cluster.store.listObjectsFromQuorum("")), ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void readsReplicasOfItsOwnProcessWithoutTheNetwork() {
+    cluster.startNodes(3);
+    byte[] content = writeObject("a", 2 * MIB);
+    assertThat(Futures.await(cluster.createDisconnectedClient(1).readObject("a")))
+        .isEqualTo(content);
+  }
+
+  @Test
+  void keepsManifestsReadableWithAnyMinorityDown() {
+    cluster.startNodes(7);
+    IntStream.range(0, 60).forEach(index -> writeObject("t/" + index + ".manifest", 100));
+    cluster.stopNodes(0, 1, 2);
+    assertAllReadable();
+  }
+
+  @Test
+  void repairsOnlyObjectsWithOneReplicaDuringAnOutage() throws Exception {
+    cluster.settings.put("blob.repair_delay", "2s");
+    cluster.startNodes(9);
+    writeObjects("t", 60);
+    cluster.stopNodes(0, 3, 6, 1);
+    Map<Integer, List<String>> pathsByReplicaCount =
+        expectedObjects.keySet().stream()
+            .collect(Collectors.groupingBy(path -> cluster.listHolders(path).size()));
+
+    waitUntil(
+        () ->
+            pathsByReplicaCount.get(1).stream()
+                .allMatch(path -> cluster.listHolders(path).size() == 3));
+    assertThat(pathsByReplicaCount.get(2)).allMatch(path -> cluster.listHolders(path).size() == 2);
+  }
+
+  @Test
+  void copiesAnObjectWithOneReplicaBeforeOthers() throws Exception {
+    cluster.settings.put("blob.repair_rate", "8KiB");
+    cluster.catalog.properties.put(BackgroundSlowdown.PROPERTY, "8");
+    cluster.startNodes(3);
+    writeObjects("t", 60);
+    for (int index = 0; index < 60; index++) {
+      Files.delete(cluster.getReplicaFile(index % 2, "t/" + index));
+    }
+    waitUntil(() -> countReplicas(0) >= 32 && countReplicas(1) >= 32);
+    writeObject("last", 1000);
+    Files.delete(cluster.getReplicaFile(0, "last"));
+    Files.delete(cluster.getReplicaFile(1, "last"));
+
+    waitUntil(() -> cluster.listHolders("last").size() >= 2);
+    assertThat(List.of(countReplicas(0), countReplicas(1))).allMatch(count -> count < 55);
+  }
+
+  private long countReplicas(int node) {
+    return expectedObjects.keySet().stream()
+        .filter(path -> Files.exists(cluster.getReplicaFile(node, path)))
+        .count();
+  }
+
+  @Test
+  void sendsNoWriteToTheLocalReadPath() {
+    cluster.startNodes(3);
+    BlobObjectStore localStore = cluster.createDisconnectedClient(1);
+    assertThatThrownBy(() -> Futures.await(localStore.writeReplacement("a", new byte[1])))
+        .hasMessageContaining("blob-1=No network");
   }
 
   @Test

@@ -315,12 +315,32 @@ class DiskAdmissionTest {
           Json.encode(new BlobProtocol.WriteResponse("blob-" + ranking[rank], 4, true));
       var server = cluster.getServer(ranking[rank]);
       server.registerHandler(BlobProtocol.WRITE, _ -> CompletableFuture.completedFuture(response));
-      server.registerHandler(BlobProtocol.REPLICATE, _ -> new CompletableFuture<>());
+      blockRepair(ranking[rank]);
     }
 
     cluster.commitObject("b");
 
     assertThat(cluster.listHolders("b")).contains(ranking[3]);
+  }
+
+  @Test
+  void keepsASurplusReplicaUntilTheTargetDisksAreAdmitted() throws Exception {
+    cluster.settings.put("blob.repair_delay", "1h");
+    startWithObject(4);
+    int[] ranking = cluster.rankNodes("b");
+    cluster.catalog.requiredPaths.add("unavailable");
+    for (int rank = 0; rank < 3; rank++) {
+      cluster.stopNodes(ranking[rank]);
+      cluster.startNode(ranking[rank]);
+    }
+    cluster.commitObject("b");
+
+    // Several repair passes must keep the only replica on an admitted disk.
+    Thread.sleep(1000);
+    assertThat(cluster.listHolders("b")).contains(ranking[3]);
+
+    cluster.catalog.requiredPaths.remove("unavailable");
+    waitUntil(() -> !cluster.listHolders("b").contains(ranking[3]));
   }
 
   @Test
@@ -392,9 +412,7 @@ class DiskAdmissionTest {
     int[] ranking = cluster.rankNodes(path);
     for (int index : ranking) {
       // Repair has not reached the object.
-      cluster
-          .getServer(index)
-          .registerHandler(BlobProtocol.REPLICATE, _ -> new CompletableFuture<>());
+      blockRepair(index);
     }
     for (int rank = 0; rank < failingNodeCount; rank++) {
       cluster
@@ -406,7 +424,12 @@ class DiskAdmissionTest {
     cluster.commitObject(path);
   }
 
-  private void startWithObject(int nodeCount) {
+  private void blockRepair(int index) {
+for (var method : List.of(BlobProtocol.REPLICATE, BlobProtocol.REPLICATE_FIRST)) {
+cluster.getServer(index).registerHandler(method, _ -> new CompletableFuture<>());
+}}
+
+private void startWithObject(int nodeCount) {
     cluster.startNodes(nodeCount);
     cluster.waitUntilCaughtUp();
     cluster.waitUntilReady();
