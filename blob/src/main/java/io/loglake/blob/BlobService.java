@@ -318,7 +318,9 @@ public final class BlobService implements AutoCloseable {
     server.registerHandler(
         BlobProtocol.REPLICATE_URGENTLY,
         bytes -> handleReplicate(bytes, ReplicaFetcher.Priority.CRITICAL));
-server.registerHandler(BlobProtocol.REPLICATE_FIRST, bytes -> handleReplicate(bytes, ReplicaFetcher.Priority.SECOND_REPLICA));
+    server.registerHandler(
+        BlobProtocol.REPLICATE_FIRST,
+        bytes -> handleReplicate(bytes, ReplicaFetcher.Priority.SECOND_REPLICA));
     server.registerHandler(
         BlobProtocol.GET_DISK_STATUS,
         _ -> CompletableFuture.completedFuture(Json.encode(backfill.getDiskStatus())));

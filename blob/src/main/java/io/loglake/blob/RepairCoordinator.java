@@ -346,7 +346,7 @@ final class RepairCoordinator implements AutoCloseable {
     Map<NodeInfo, List<String>> pathsToFetch = new HashMap<>();
     Map<NodeInfo, List<String>> urgentPathsToFetch = new HashMap<>();
     Map<NodeInfo, List<String>> firstPathsToFetch = new HashMap<>();
-List<String> unsettled = new ArrayList<>();
+    List<String> unsettled = new ArrayList<>();
     for (ObjectCheck check : checks) {
       String path = check.object.path();
       if (check.statesByNodeId.containsValue(ReplicaState.DELETED)) {
@@ -390,7 +390,7 @@ List<String> unsettled = new ArrayList<>();
     }
     requestFetches(BlobProtocol.REPLICATE_URGENTLY, urgentPathsToFetch);
     requestFetches(BlobProtocol.REPLICATE_FIRST, firstPathsToFetch);
-requestFetches(BlobProtocol.REPLICATE, pathsToFetch);
+    requestFetches(BlobProtocol.REPLICATE, pathsToFetch);
     return unsettled;
   }
 

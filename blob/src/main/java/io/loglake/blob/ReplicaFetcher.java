@@ -134,7 +134,8 @@ final class ReplicaFetcher implements AutoCloseable {
   }
 
   private boolean isObsolete(Request request) {
-    return request.priority().isOptional && !Objects.requireNonNull(fetches.get(request)).placement().hasSameView(placement);
+    return request.priority().isOptional
+        && !Objects.requireNonNull(fetches.get(request)).placement().hasSameView(placement);
   }
 
   private void runFetch(Request request, CompletableFuture<Void> fetch) {

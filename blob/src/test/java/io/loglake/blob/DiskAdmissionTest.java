@@ -425,11 +425,12 @@ class DiskAdmissionTest {
   }
 
   private void blockRepair(int index) {
-for (var method : List.of(BlobProtocol.REPLICATE, BlobProtocol.REPLICATE_FIRST)) {
-cluster.getServer(index).registerHandler(method, _ -> new CompletableFuture<>());
-}}
+    for (var method : List.of(BlobProtocol.REPLICATE, BlobProtocol.REPLICATE_FIRST)) {
+      cluster.getServer(index).registerHandler(method, _ -> new CompletableFuture<>());
+    }
+  }
 
-private void startWithObject(int nodeCount) {
+  private void startWithObject(int nodeCount) {
     cluster.startNodes(nodeCount);
     cluster.waitUntilCaughtUp();
     cluster.waitUntilReady();

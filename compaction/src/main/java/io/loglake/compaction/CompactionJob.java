@@ -7,6 +7,7 @@ import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.BackgroundSlowdown;
+import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore;
@@ -194,7 +195,7 @@ final class CompactionJob {
             task,
             returnedStore,
             store,
-            () -> catalog.allocateFilePath(key.tableId()),
+            () -> BucketPaths.addBuckets(catalog.allocateFilePath(key.tableId()), BucketRange.ALL),
             Thread.currentThread()::isInterrupted)
         .runTask()
         .storedFiles();

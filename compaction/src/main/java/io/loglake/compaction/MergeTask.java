@@ -1,6 +1,7 @@
 package io.loglake.compaction;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
@@ -37,14 +38,17 @@ record MergeTask(
   /** The least target size of a deletion, which sets the sizes of its fetches and chunks. */
   private static final long MIN_DELETION_TARGET_BYTES = 8 << 20;
 
-  /** Returns a task that copies {@code file} without the rows at {@code positions}. */
+  /**
+   * Returns a task that copies {@code file}, to the same blob nodes, without the rows at {@code
+   * positions}.
+   */
   static MergeTask createDeletion(
       long tableId, TableSchema schema, DataFile file, RowPositions positions) {
     return new MergeTask(
         tableId,
         schema,
         List.of(file),
-        List.of(file.buckets()),
+        List.of(BucketPaths.parseBuckets(file.path()).orElse(file.buckets())),
         file.level(),
         Math.max(MIN_DELETION_TARGET_BYTES, file.sizeBytes()),
         Long.MIN_VALUE,

@@ -3,7 +3,9 @@ package io.loglake.compaction;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.BucketRange;
 import io.loglake.rpc.RpcMethod;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.CompletableFuture;
@@ -45,12 +47,15 @@ final class MergeWorker implements AutoCloseable {
     return response.completeAsync(
         () -> {
           MergeTask task = Json.decode(request, MergeTask.class);
+          BucketRange buckets =
+              new BucketRange(task.buckets().getFirst().start(), task.buckets().getLast().end());
           MergeTask.Result result =
               new MergeRunner(
                       task,
                       store,
                       store,
-                      () -> catalog.allocateFilePath(task.tableId()),
+                      () ->
+                          BucketPaths.addBuckets(catalog.allocateFilePath(task.tableId()), buckets),
                       response::isDone)
                   .runTask();
           result

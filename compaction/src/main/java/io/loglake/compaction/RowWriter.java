@@ -9,7 +9,9 @@ import io.loglake.catalog.CommitResult;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.RowIds;
 import io.loglake.core.table.TableChange.Operation;
@@ -150,7 +152,9 @@ public final class RowWriter {
             schema,
             services.store(),
             catalog::reserveId,
-            () -> catalog.allocateFilePath(write.table().tableId()));
+            () ->
+                BucketPaths.addBuckets(
+                    catalog.allocateFilePath(write.table().tableId()), BucketRange.ALL));
     for (Batch batch : write.insertedRows()) {
       cancellationCheck.run();
       Batch ids = RowIds.computeIds(schema, schema.columns(), batch);

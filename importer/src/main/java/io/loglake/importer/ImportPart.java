@@ -3,7 +3,9 @@ package io.loglake.importer;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.format.RowInsertion;
@@ -49,7 +51,8 @@ final class ImportPart {
             table.schema(),
             store,
             catalog::reserveId,
-            () -> catalog.allocateFilePath(table.tableId()));
+            () ->
+                BucketPaths.addBuckets(catalog.allocateFilePath(table.tableId()), BucketRange.ALL));
   }
 
   /** Returns whether every record becomes the same row under both definitions. */

@@ -8,7 +8,9 @@ import io.loglake.catalog.CommitResult;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
@@ -130,7 +132,10 @@ public final class CheckpointWriter {
     if (batches.stream().allMatch(batch -> batch.rowCount() == 0)) {
       return List.of();
     }
-    String path = retryWhileUnavailable("path allocation", () -> catalog.allocateFilePath(tableId));
+    String path =
+        retryWhileUnavailable(
+            "path allocation",
+            () -> BucketPaths.addBuckets(catalog.allocateFilePath(tableId), BucketRange.ALL));
     EncodedFile encoded =
         DataFileWriter.writeLevel0File(
             schema,
