@@ -3,6 +3,7 @@ package io.loglake.server;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.blob.BlobDisk;
+import io.loglake.blob.BlobObjectStore;
 import io.loglake.blob.BlobService;
 import io.loglake.catalog.client.CatalogClient;
 import io.loglake.catalog.service.CatalogService;
@@ -206,6 +207,9 @@ public final class Node implements AutoCloseable {
                     rpcServer,
                     rpcClient));
     blobService = blob;
+    if (blob != null && objectStore instanceof BlobObjectStore blobStore) {
+      blobStore.attachLocalService(blob);
+    }
     PeerClocks.registerHandler(rpcServer, processContext.clock());
     Decommissioner.registerHandlers(rpcServer, () -> blob == null ? 0 : blob.getObjectCount());
     // Closed before the two services above, so that the other nodes learn at once that this one is
