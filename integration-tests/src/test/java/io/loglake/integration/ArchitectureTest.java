@@ -65,7 +65,7 @@ class ArchitectureTest {
       sql:        core rpc format catalog engine
       server:     core rpc format cache blob catalog ingest kafka writer compaction engine query sql iceberg s3
       cli:        core rpc catalog ingest importer compaction workload server bench
-      bench:      core rpc format engine blob catalog cache scan slices ingest query sql workload server cli
+      bench:      core rpc format engine blob catalog cache scan slices ingest query sql workload server cli compaction
       """);
 
   /** Modules whose packages are not restructured yet. The package rules skip them. */
