@@ -3,9 +3,12 @@ package io.loglake.engine;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.expression.ResultCacheBudget;
+import io.loglake.engine.memory.Cancellation;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.operator.JoinTable;
 import io.loglake.engine.operator.OperatorFactory;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.plan.PlanSource;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,7 @@ package io.loglake.engine;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.plan.PlanNode;
 import java.time.Duration;
 import java.util.List;

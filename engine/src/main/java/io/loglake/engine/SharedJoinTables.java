@@ -2,6 +2,7 @@ package io.loglake.engine;
 
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.operator.JoinTable;
 import io.loglake.engine.plan.PlanNode;
 import java.util.ArrayList;

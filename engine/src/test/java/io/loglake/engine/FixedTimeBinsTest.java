@@ -6,6 +6,8 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.LongVector;
+import io.loglake.engine.expression.ExpressionCompiler;
+import io.loglake.engine.expression.FunctionCatalog;
 import io.loglake.engine.function.FixedTimeBins;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;

@@ -9,8 +9,11 @@ import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.Vectors;
+import io.loglake.engine.memory.SimpleQueryContext;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.plan.PlanSource;
+import io.loglake.engine.value.BatchCodec;
 import io.loglake.engine.value.Interval;
 import io.loglake.engine.value.ValueOrder;
 import java.math.BigDecimal;
@@ -94,7 +97,7 @@ final class Plans {
         false,
         -1,
         List.of(),
-        FunctionCatalog.resolveAggregate(
+        AggregateCatalog.resolveAggregate(
                 function, Stream.of(arguments).map(inputTypes::get).toList())
             .resultType());
   }

@@ -1,8 +1,8 @@
 package io.loglake.scan;
 
 import io.loglake.core.vector.BatchStream;
-import io.loglake.engine.PlanSource;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.plan.PlanSource;
 import io.loglake.scan.aggregate.AggregatePath;
 import io.loglake.scan.funnel.FunnelPath;
 import io.loglake.scan.rows.RowPath;

@@ -9,7 +9,7 @@ import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
-import io.loglake.engine.SimpleQueryContext;
+import io.loglake.engine.memory.SimpleQueryContext;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.PlanNode;

@@ -18,7 +18,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
-import io.loglake.engine.SimpleQueryContext;
+import io.loglake.engine.memory.SimpleQueryContext;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.covering.CoveringIndex;
 import io.loglake.scan.covering.CoveringScan;

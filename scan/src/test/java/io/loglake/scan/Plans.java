@@ -3,7 +3,8 @@ package io.loglake.scan;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
-import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.AggregateCatalog;
+import io.loglake.engine.expression.FunctionCatalog;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
@@ -67,13 +68,13 @@ record Plans(TableSchema schema) {
       DataType type =
           measure.function.equals(AggregateCall.FUNNEL_STEPS_FUNCTION)
               ? DataType.BIGINT
-              : FunctionCatalog.resolveAggregate(
+              : AggregateCatalog.resolveAggregate(
                       measure.function, measure.arguments.stream().map(Expression::type).toList())
                   .resultType();
       List<Literal> constants = new ArrayList<>();
       List<Integer> arguments = new ArrayList<>();
       for (int index = 0; index < measure.arguments.size(); index++) {
-        if (FunctionCatalog.isConstantArgument(measure.function, index)) {
+        if (AggregateCatalog.isConstantArgument(measure.function, index)) {
           constants.add((Literal) measure.arguments.get(index));
         } else {
           arguments.add(columns.size());

@@ -4,7 +4,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Units;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.PlanExecutor;
-import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.QueryContext;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;

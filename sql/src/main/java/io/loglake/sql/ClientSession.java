@@ -7,7 +7,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.Vectors;
-import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.expression.FunctionCatalog;
 import io.loglake.engine.plan.Expression;
 import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;

@@ -1,7 +1,7 @@
 package io.loglake.sql;
 
 import io.loglake.core.LogLakeException;
-import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.QueryContext;
 import java.util.Collections;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;

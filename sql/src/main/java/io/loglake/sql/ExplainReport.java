@@ -2,7 +2,7 @@ package io.loglake.sql;
 
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
-import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.sql.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.List;

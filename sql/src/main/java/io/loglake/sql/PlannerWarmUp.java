@@ -6,7 +6,7 @@ import io.loglake.core.config.Settings;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.PlanExecutor;
-import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.QueryContext;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -4,7 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.EvictingQueue;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.QueryContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;

@@ -8,7 +8,7 @@ import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
-import io.loglake.engine.ExpressionCompiler;
+import io.loglake.engine.expression.ExpressionCompiler;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;

@@ -3,13 +3,13 @@ package io.loglake.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.type.DataType;
-import io.loglake.engine.ValueText;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.value.ValueText;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

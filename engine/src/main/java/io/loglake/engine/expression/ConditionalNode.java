@@ -3,7 +3,7 @@ package io.loglake.engine.expression;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.ColumnVector;
-import io.loglake.engine.function.BatchTooLargeException;
+import io.loglake.engine.memory.BatchTooLargeException;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.VectorConcatenation;

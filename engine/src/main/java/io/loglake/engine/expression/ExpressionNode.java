@@ -3,7 +3,6 @@ package io.loglake.engine.expression;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
-import io.loglake.engine.Evaluator;
 import io.loglake.engine.memory.Batches;
 
 /**

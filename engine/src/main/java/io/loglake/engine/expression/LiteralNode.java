@@ -7,7 +7,7 @@ import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.Vectors;
-import io.loglake.engine.function.BatchTooLargeException;
+import io.loglake.engine.memory.BatchTooLargeException;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.plan.Expression.Literal;
 import java.lang.ref.WeakReference;

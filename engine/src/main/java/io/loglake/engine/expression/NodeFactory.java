@@ -5,11 +5,11 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.ColumnVector;
-import io.loglake.engine.Cancellation;
-import io.loglake.engine.function.BatchTooLargeException;
 import io.loglake.engine.function.Kernel;
 import io.loglake.engine.function.ScalarRegistry;
-import io.loglake.engine.function.ValueScope;
+import io.loglake.engine.memory.BatchTooLargeException;
+import io.loglake.engine.memory.Cancellation;
+import io.loglake.engine.memory.ValueScope;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
@@ -69,7 +69,7 @@ public final class NodeFactory {
       return sources.size() == 1;
     }
     return expression instanceof Call call
-        ? !ScalarRegistry.isVolatile(call.function())
+        ? !Expressions.isVolatileFunction(call.function())
             && call.arguments().stream().allMatch(argument -> collectTextSources(argument, sources))
         : expression instanceof Literal;
   }

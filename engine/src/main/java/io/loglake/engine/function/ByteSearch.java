@@ -1,6 +1,6 @@
 package io.loglake.engine.function;
 
-import io.loglake.engine.Cancellation;
+import io.loglake.engine.memory.Cancellation;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorOperators;

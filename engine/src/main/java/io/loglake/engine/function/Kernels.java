@@ -11,8 +11,9 @@ import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.vector.VectorBuilder;
 import io.loglake.core.vector.Vectors;
-import io.loglake.engine.Cancellation;
+import io.loglake.engine.memory.BatchTooLargeException;
 import io.loglake.engine.memory.Batches;
+import io.loglake.engine.memory.Cancellation;
 import io.loglake.engine.memory.VectorConcatenation;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
@@ -28,7 +29,7 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Builds kernels from functions of one row. Unless stated, a NULL argument gives NULL. */
-final class Kernels {
+public final class Kernels {
   private static final long MAX_VALUE_LENGTH = 16 << 20;
 
   private Kernels() {}
@@ -67,11 +68,11 @@ final class Kernels {
   }
 
   /** Returns the argument's value if it is a non-NULL literal. */
-  static @Nullable Object findConstant(Call call, int index) {
+  public static @Nullable Object findConstant(Call call, int index) {
     return call.arguments().get(index) instanceof Literal literal ? literal.value() : null;
   }
 
-  static DataType getArgumentType(Call call, int index) {
+  public static DataType getArgumentType(Call call, int index) {
     return call.arguments().get(index).type();
   }
 

@@ -2,7 +2,7 @@ package io.loglake.engine.function;
 
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.LongVector;
-import io.loglake.engine.Cancellation;
+import io.loglake.engine.memory.Cancellation;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

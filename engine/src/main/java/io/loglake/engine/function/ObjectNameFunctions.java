@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.engine.memory.BatchTooLargeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;

@@ -1,6 +1,7 @@
 package io.loglake.engine.function;
 
-import io.loglake.engine.Cancellation;
+import io.loglake.engine.memory.BatchTooLargeException;
+import io.loglake.engine.memory.Cancellation;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.regex.RegexMatcher;
 import java.nio.charset.StandardCharsets;

@@ -15,7 +15,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import io.loglake.core.type.DataType;
-import io.loglake.engine.FunctionCatalog.Signature;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.value.Numbers;
@@ -112,14 +111,6 @@ public final class ScalarRegistry {
             .overload()
             .factory()
             .apply(call);
-  }
-
-  /** Returns whether two calls with equal arguments may differ. */
-  public static boolean isVolatile(String name) {
-    return name.equals("random")
-        || name.equals("gen_random_uuid")
-        || name.equals("set_config")
-        || BackendSignals.FUNCTION_NAMES.contains(name);
   }
 
   private static Match findMatch(String name, List<? extends @Nullable DataType> types) {

@@ -29,13 +29,13 @@ public final class TemporalCasts {
   }
 
   /** Returns the zone argument of {@code cast}, or UTC if it needs none. */
-  static ZoneId getZone(Call cast) {
+  public static ZoneId getZone(Call cast) {
     return cast.arguments().size() > 1 && Kernels.findConstant(cast, 1) instanceof String name
         ? TimeZones.parseArgument(name)
         : ZoneOffset.UTC;
   }
 
-  static boolean isTemporalCast(Call call) {
+  public static boolean isTemporalCast(Call call) {
     return call.function().equals("cast")
         && TypeRules.isDateOrTimestamp(call.type())
         && TypeRules.isDateOrTimestamp(Kernels.getArgumentType(call, 0));

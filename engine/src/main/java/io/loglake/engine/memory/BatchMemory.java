@@ -1,7 +1,5 @@
 package io.loglake.engine.memory;
 
-import io.loglake.engine.QueryContext;
-
 /** The size of the one batch that a stream is computing or last returned. Not thread-safe. */
 public final class BatchMemory implements AutoCloseable {
   private final QueryContext context;

@@ -2,8 +2,6 @@ package io.loglake.engine.memory;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.engine.QueryContext;
-import io.loglake.engine.SimpleQueryContext;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -2,8 +2,8 @@ package io.loglake.engine.operator;
 
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
-import io.loglake.engine.QueryContext;
 import io.loglake.engine.memory.Batches;
+import io.loglake.engine.memory.QueryContext;
 import org.jspecify.annotations.Nullable;
 
 /** Skips {@code offset} rows and ends after {@code limit} more. */

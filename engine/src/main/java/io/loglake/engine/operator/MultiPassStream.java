@@ -2,11 +2,11 @@ package io.loglake.engine.operator;
 
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
-import io.loglake.engine.QueryContext;
-import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.hash.GroupIndex;
 import io.loglake.engine.hash.Hashes;
 import io.loglake.engine.memory.Batches;
+import io.loglake.engine.memory.QueryContext;
+import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.memory.SpillFile;
 import io.loglake.engine.memory.SpillWriter;
 import io.loglake.engine.memory.Spiller;

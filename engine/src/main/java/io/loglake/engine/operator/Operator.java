@@ -2,9 +2,9 @@ package io.loglake.engine.operator;
 
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
-import io.loglake.engine.QueryContext;
 import io.loglake.engine.memory.BatchMemory;
 import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.memory.QueryContext;
 import org.jspecify.annotations.Nullable;
 
 /** A stream that owns an input and a memory account, and frees both when it ends or is closed. */

@@ -2,14 +2,14 @@ package io.loglake.engine.operator;
 
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BatchStream;
-import io.loglake.engine.PlanSource;
-import io.loglake.engine.QueryContext;
 import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.memory.Spiller;
 import io.loglake.engine.operator.MultiPassStream.KeyedInput;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.engine.plan.PlanSource;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;

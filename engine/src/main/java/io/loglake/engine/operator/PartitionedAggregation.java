@@ -2,10 +2,10 @@ package io.loglake.engine.operator;
 
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
-import io.loglake.engine.QueryContext;
 import io.loglake.engine.hash.GroupIndex;
 import io.loglake.engine.hash.Hashes;
 import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.memory.RowBuffer;
 import io.loglake.engine.plan.PlanNode;
 import java.util.ArrayDeque;

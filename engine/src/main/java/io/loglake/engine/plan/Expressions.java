@@ -1,13 +1,13 @@
 package io.loglake.engine.plan;
 
 import io.loglake.core.type.DataType;
-import io.loglake.engine.function.ScalarRegistry;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,8 +24,16 @@ public final class Expressions {
 
   private static final int MAX_ADDED_NODE_COUNT = 1000;
   private static final int MIN_NODE_LIMIT = 20_000;
+  private static final Set<String> VOLATILE_FUNCTIONS =
+      Set.of(
+          "random", "gen_random_uuid", "set_config", "pg_cancel_backend", "pg_terminate_backend");
 
   private Expressions() {}
+
+  /** Returns whether two calls of {@code function} with equal arguments may differ. */
+  public static boolean isVolatileFunction(String function) {
+    return VOLATILE_FUNCTIONS.contains(function);
+  }
 
   /** Returns a call of {@link #LOOKUP_FUNCTION} with one key. */
   public static Expression createLookup(
@@ -121,7 +129,7 @@ public final class Expressions {
   /** Returns whether {@code expression} has the same value whenever its columns have. */
   public static boolean isDeterministic(Expression expression) {
     return !(expression instanceof Call call)
-        || (!ScalarRegistry.isVolatile(call.function())
+        || (!isVolatileFunction(call.function())
             && call.arguments().stream().allMatch(Expressions::isDeterministic));
   }
 

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
-import io.loglake.engine.Cancellation;
+import io.loglake.engine.memory.Cancellation;
 import io.loglake.engine.regex.Automaton.CodePointSet;
 import io.loglake.engine.regex.Automaton.Fragment;
 import io.loglake.engine.regex.Automaton.State;

@@ -10,7 +10,7 @@ import com.google.common.base.Utf8;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
-import io.loglake.engine.function.BatchTooLargeException;
+import io.loglake.engine.memory.BatchTooLargeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;

@@ -11,7 +11,7 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
-import io.loglake.engine.FunctionCatalog.Signature;
+import io.loglake.engine.function.Signature;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.VectorConcatenation;

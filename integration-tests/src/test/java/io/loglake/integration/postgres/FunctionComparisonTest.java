@@ -4,7 +4,8 @@ import static io.loglake.integration.postgres.StatementResult.executeStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
-import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.AggregateCatalog;
+import io.loglake.engine.expression.FunctionCatalog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
@@ -84,7 +85,7 @@ class FunctionComparisonTest {
             .filter(
                 name ->
                     FunctionCatalog.listScalarNames().contains(name)
-                        || FunctionCatalog.listAggregateNames().contains(name))
+                        || AggregateCatalog.listAggregateNames().contains(name))
             .toList();
     assertThat(sharedNames)
         .hasSizeGreaterThan(100)

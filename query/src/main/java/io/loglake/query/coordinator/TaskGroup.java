@@ -6,7 +6,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
-import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.query.routing.WorkerRouter;
 import io.loglake.query.worker.QueryAccount;
 import java.time.Duration;

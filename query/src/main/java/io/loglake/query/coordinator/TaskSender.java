@@ -8,7 +8,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.Shard;
 import io.loglake.core.vector.Batch;
-import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.routing.CombinerRouter;
 import io.loglake.query.worker.CostHistory;

@@ -1,8 +1,8 @@
 package io.loglake.query.plan;
 
 import io.loglake.core.type.DataType;
-import io.loglake.engine.FunctionCatalog;
 import io.loglake.engine.aggregate.FunnelDefinition;
+import io.loglake.engine.expression.FunctionCatalog;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;

@@ -3,7 +3,7 @@ package io.loglake.query.plan;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
-import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.expression.FunctionCatalog;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;

@@ -1,7 +1,7 @@
 package io.loglake.query.worker;
 
-import io.loglake.engine.QueryContext;
-import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.QueryContext;
+import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.memory.Spiller;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

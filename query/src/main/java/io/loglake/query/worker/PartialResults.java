@@ -4,7 +4,7 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.Engine;
 import io.loglake.engine.HashPartitioner;
-import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.plan.PlanNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

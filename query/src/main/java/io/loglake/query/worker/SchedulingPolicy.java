@@ -239,7 +239,7 @@ final class SchedulingPolicy {
       return isLookup;
     }
 
-    /** See {@link io.loglake.engine.QueryContext#isCostly}. */
+    /** See {@link io.loglake.engine.memory.QueryContext#isCostly}. */
     boolean isCostly() {
       return costClass == CostHistory.CostClass.COSTLY
           && clock.getAsLong() - contentionEndNanos < 0;

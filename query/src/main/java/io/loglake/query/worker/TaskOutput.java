@@ -1,7 +1,7 @@
 package io.loglake.query.worker;
 
 import io.loglake.core.Json;
-import io.loglake.engine.BatchCodec;
+import io.loglake.engine.value.BatchCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

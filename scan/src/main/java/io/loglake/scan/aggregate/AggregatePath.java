@@ -5,7 +5,7 @@ import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.Engine;
-import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;

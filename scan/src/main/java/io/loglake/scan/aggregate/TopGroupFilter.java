@@ -1,9 +1,9 @@
 package io.loglake.scan.aggregate;
 
 import io.loglake.core.type.DataType;
-import io.loglake.engine.QueryContext;
-import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.memory.QueryContext;
+import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.scan.group.Grouping;

@@ -8,7 +8,7 @@ import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.core.table.Column;
-import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.RunBoundaries;
 import io.loglake.scan.task.KernelDeclinedException;

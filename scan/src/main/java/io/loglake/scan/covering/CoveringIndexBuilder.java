@@ -8,7 +8,7 @@ import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.dictionary.ValueDictionary;
-import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.task.KernelDeclinedException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -2,7 +2,7 @@ package io.loglake.scan.covering;
 
 import io.loglake.cache.dictionary.ValueDictionary;
 import io.loglake.core.vector.ColumnVector;
-import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.scan.task.KernelDeclinedException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.loglake.scan.covering;
 
 import io.loglake.cache.block.Prefetcher;
-import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.scan.task.KernelDeclinedException;
 import java.util.Arrays;
 

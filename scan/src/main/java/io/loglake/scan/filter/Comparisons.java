@@ -5,7 +5,7 @@ import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.VectorBuilder;
-import io.loglake.engine.Evaluator;
+import io.loglake.engine.expression.Evaluator;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;

@@ -8,7 +8,7 @@ import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.PackedArray;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
-import io.loglake.engine.Evaluator;
+import io.loglake.engine.expression.Evaluator;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;

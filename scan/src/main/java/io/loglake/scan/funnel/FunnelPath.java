@@ -2,8 +2,8 @@ package io.loglake.scan.funnel;
 
 import com.google.common.collect.Iterables;
 import io.loglake.core.vector.BatchStream;
-import io.loglake.engine.QueryContext.Counter;
 import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;

@@ -5,7 +5,7 @@ import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.core.table.BucketRange;
-import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.ScanFilter;
 import io.loglake.scan.filter.Selection;

@@ -1,6 +1,6 @@
 package io.loglake.scan.funnel;
 
-import io.loglake.engine.ExpressionCompiler;
+import io.loglake.engine.expression.ExpressionCompiler;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;

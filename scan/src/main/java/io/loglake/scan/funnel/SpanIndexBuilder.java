@@ -4,7 +4,7 @@ import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
-import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.scan.filter.Selection;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.lang.foreign.MemorySegment;

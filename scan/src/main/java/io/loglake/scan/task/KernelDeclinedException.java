@@ -1,6 +1,6 @@
 package io.loglake.scan.task;
 
-import io.loglake.engine.QueryContext.Counter;
+import io.loglake.engine.memory.QueryContext.Counter;
 
 /** Abandons a kernel that has produced no output yet, so that the engine runs its operator. */
 public final class KernelDeclinedException extends RuntimeException {

@@ -7,7 +7,7 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.Engine;
-import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.filter.Cohort;
 import java.util.List;

@@ -11,7 +11,7 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
-import io.loglake.engine.ValueText;
+import io.loglake.engine.value.ValueText;
 import io.loglake.sql.SqlSession;
 import io.loglake.sql.parser.StatementParser;
 import java.io.IOException;

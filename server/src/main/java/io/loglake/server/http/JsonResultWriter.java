@@ -6,7 +6,7 @@ import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.Vectors;
-import io.loglake.engine.ValueText;
+import io.loglake.engine.value.ValueText;
 import io.loglake.sql.SqlSession;
 import java.io.IOException;
 import java.util.List;

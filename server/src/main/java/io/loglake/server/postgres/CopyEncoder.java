@@ -5,7 +5,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
-import io.loglake.engine.ValueText;
+import io.loglake.engine.value.ValueText;
 import io.loglake.sql.SqlSession;
 import io.loglake.sql.parser.PortalCommand;
 import io.loglake.sql.parser.PortalCommand.CopyFormat;

@@ -1,6 +1,6 @@
 package io.loglake.sql.binder;
 
-import io.loglake.engine.CallSimplifier;
+import io.loglake.engine.expression.CallSimplifier;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;

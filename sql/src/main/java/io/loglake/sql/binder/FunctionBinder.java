@@ -4,8 +4,10 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
-import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.AggregateCatalog;
 import io.loglake.engine.aggregate.FunnelMode;
+import io.loglake.engine.expression.FunctionCatalog;
+import io.loglake.engine.function.Signature;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
@@ -111,15 +113,15 @@ final class FunctionBinder {
     }
     String name = getFunctionName(call);
     boolean isAggregate =
-        FunctionCatalog.listAggregateNames().contains(name) || KEYED_AGGREGATES.contains(name);
+        AggregateCatalog.listAggregateNames().contains(name) || KEYED_AGGREGATES.contains(name);
     SqlNode over = clauses.get(SqlKind.OVER);
-    if (over != null && (isAggregate || FunctionCatalog.listWindowNames().contains(name))) {
+    if (over != null && (isAggregate || AggregateCatalog.listWindowNames().contains(name))) {
       return unpackResult(bindWindowCall(call, clauses, over));
     }
     if (isAggregate) {
       return unpackResult(bindGroupAggregate(call, clauses));
     }
-    if (FunctionCatalog.listWindowNames().contains(name)) {
+    if (AggregateCatalog.listWindowNames().contains(name)) {
       throw clauses.containsKey(SqlKind.WITHIN_GROUP)
           ? BindErrors.createUnsupportedError(call, name + " WITHIN GROUP")
           : BindErrors.createError(
@@ -368,13 +370,12 @@ final class FunctionBinder {
       }
       values.set(0, new TemporalBinder(operands).bindFunnelWindow(values.get(0), values.get(1)));
     }
-    FunctionCatalog.Signature signature =
-        FunctionCatalog.resolveAggregate(name, coercion.listTypes(values));
+    Signature signature = AggregateCatalog.resolveAggregate(name, coercion.listTypes(values));
     List<Expression> arguments = new ArrayList<>();
     List<Literal> constants = new ArrayList<>();
     for (int index = 0; index < values.size(); index++) {
       DataType type = signature.argumentTypes().get(index);
-      if (FunctionCatalog.isConstantArgument(name, index)) {
+      if (AggregateCatalog.isConstantArgument(name, index)) {
         if (clauses.containsKey(SqlKind.WITHIN_GROUP) || clauses.containsKey(SqlKind.OVER)) {
           expressions.deferred().addConstantOperand(values.get(index));
         }
@@ -463,8 +464,8 @@ final class FunctionBinder {
     List<String> candidates =
         Stream.of(
                 FunctionCatalog.listScalarNames(),
-                FunctionCatalog.listAggregateNames(),
-                FunctionCatalog.listWindowNames())
+                AggregateCatalog.listAggregateNames(),
+                AggregateCatalog.listWindowNames())
             .flatMap(Set::stream)
             .filter(candidate -> !candidate.equals(name))
             .sorted()

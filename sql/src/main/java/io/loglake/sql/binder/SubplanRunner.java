@@ -1,7 +1,7 @@
 package io.loglake.sql.binder;
 
 import io.loglake.core.vector.BatchStream;
-import io.loglake.engine.QueryContext;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.sql.plan.QueryPlan;
 
 /** Runs further plans within the limits of the statement that is executing. */

@@ -7,7 +7,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
-import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.expression.FunctionCatalog;
 import io.loglake.engine.function.TimestampSeries;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.Expression;

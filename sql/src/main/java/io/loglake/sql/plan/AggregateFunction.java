@@ -2,7 +2,7 @@ package io.loglake.sql.plan;
 
 import com.google.common.collect.Maps;
 import io.loglake.core.type.DataType;
-import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.AggregateCatalog;
 import io.loglake.engine.aggregate.AggregateRegistry;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
@@ -34,7 +34,7 @@ public record AggregateFunction(
   /** Resolves a call without modifiers or constant arguments. */
   public static AggregateFunction create(String name, Expression... arguments) {
     DataType type =
-        FunctionCatalog.resolveAggregate(name, Stream.of(arguments).map(Expression::type).toList())
+        AggregateCatalog.resolveAggregate(name, Stream.of(arguments).map(Expression::type).toList())
             .resultType();
     return new AggregateFunction(name, List.of(arguments), List.of(), false, null, List.of(), type);
   }

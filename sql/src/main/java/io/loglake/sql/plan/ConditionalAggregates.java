@@ -1,7 +1,7 @@
 package io.loglake.sql.plan;
 
 import io.loglake.core.type.DataType;
-import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.expression.FunctionCatalog;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;

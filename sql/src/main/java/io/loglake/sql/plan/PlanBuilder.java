@@ -1,6 +1,6 @@
 package io.loglake.sql.plan;
 
-import io.loglake.engine.function.TemporalRewrites;
+import io.loglake.engine.expression.TemporalRewrites;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;

@@ -3,7 +3,7 @@ package io.loglake.sql.plan;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.ObjectVector;
-import io.loglake.engine.Cancellation;
+import io.loglake.engine.memory.Cancellation;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.plan.Expression;
 import java.util.List;

@@ -2,9 +2,8 @@ package io.loglake.sql.plan;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.engine.ExpressionCompiler;
-import io.loglake.engine.FunctionCatalog;
-import io.loglake.engine.function.ScalarRegistry;
+import io.loglake.engine.expression.ExpressionCompiler;
+import io.loglake.engine.expression.FunctionCatalog;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
@@ -64,7 +63,7 @@ public final class ScalarExpressions {
 
   public static boolean isVolatile(Expression expression) {
     return expression instanceof Call call
-        && (ScalarRegistry.isVolatile(call.function())
+        && (Expressions.isVolatileFunction(call.function())
             || call.arguments().stream().anyMatch(ScalarExpressions::isVolatile));
   }
 

@@ -1,16 +1,15 @@
-package io.loglake.engine;
+package io.loglake.engine.expression;
 
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
-import io.loglake.engine.expression.NodeFactory;
-import io.loglake.engine.function.ScalarRegistry;
-import io.loglake.engine.function.ValueScope;
+import io.loglake.engine.memory.ValueScope;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.engine.plan.Expressions;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +78,7 @@ public final class ExpressionCompiler {
   }
 
   private static Expression evaluateIfConstant(Call call) {
-    if (ScalarRegistry.isVolatile(call.function())
+    if (Expressions.isVolatileFunction(call.function())
         || !call.arguments().stream().allMatch(Literal.class::isInstance)) {
       return call;
     }

@@ -1,18 +1,18 @@
-package io.loglake.engine;
+package io.loglake.engine.expression;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
-import io.loglake.engine.aggregate.AggregateRegistry;
 import io.loglake.engine.function.Casts;
 import io.loglake.engine.function.ScalarRegistry;
+import io.loglake.engine.function.Signature;
 import io.loglake.engine.function.TemporalCasts;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.value.TimeZones;
-import io.loglake.engine.window.WindowFunctions;
+import io.loglake.engine.value.ValueText;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -34,44 +34,14 @@ public final class FunctionCatalog {
 
   private FunctionCatalog() {}
 
-  /** The types that the arguments are cast to, and the result type. */
-  public record Signature(String name, List<DataType> argumentTypes, DataType resultType) {}
-
   /** Returns the names of scalar functions and operators. */
   public static Set<String> listScalarNames() {
     return ScalarRegistry.listNames();
   }
 
-  public static Set<String> listAggregateNames() {
-    return AggregateRegistry.listNames();
-  }
-
-  /** Returns the functions that need an OVER clause. Aggregates may have one too. */
-  public static Set<String> listWindowNames() {
-    return WindowFunctions.NAMES;
-  }
-
   public static Signature resolveScalar(
       String name, List<? extends @Nullable DataType> argumentTypes) {
     return ScalarRegistry.resolve(name, argumentTypes);
-  }
-
-  /** Resolves an aggregate or window function; WITHIN GROUP keys follow the direct arguments. */
-  public static Signature resolveAggregate(
-      String name, List<? extends @Nullable DataType> argumentTypes) {
-    Signature signature =
-        WindowFunctions.NAMES.contains(name)
-            ? WindowFunctions.resolve(name, argumentTypes)
-            : AggregateRegistry.resolve(name, argumentTypes);
-    if (signature == null) {
-      throw TypeRules.createUndefinedError(name, argumentTypes);
-    }
-    return signature;
-  }
-
-  /** Returns whether an aggregate's argument belongs in {@code AggregateCall.constants}. */
-  public static boolean isConstantArgument(String name, int argumentIndex) {
-    return AggregateRegistry.isConstantArgument(name, argumentIndex);
   }
 
   /** Returns the type of a UNION column, VALUES column or join key with values of {@code types}. */

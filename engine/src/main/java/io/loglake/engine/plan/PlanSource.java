@@ -1,7 +1,6 @@
-package io.loglake.engine;
+package io.loglake.engine.plan;
 
 import io.loglake.core.vector.BatchStream;
-import io.loglake.engine.plan.PlanNode;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the leaves of a plan, and any larger subtree that it has a faster kernel for. */

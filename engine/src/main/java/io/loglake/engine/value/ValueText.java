@@ -1,4 +1,4 @@
-package io.loglake.engine;
+package io.loglake.engine.value;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,15 +9,6 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
-import io.loglake.engine.value.ArrayText;
-import io.loglake.engine.value.BinaryText;
-import io.loglake.engine.value.Interval;
-import io.loglake.engine.value.IntervalText;
-import io.loglake.engine.value.JsonObjects;
-import io.loglake.engine.value.JsonText;
-import io.loglake.engine.value.Numbers;
-import io.loglake.engine.value.TemporalText;
-import io.loglake.engine.value.Timestamps;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.MathContext;

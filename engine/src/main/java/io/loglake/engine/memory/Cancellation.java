@@ -1,4 +1,4 @@
-package io.loglake.engine;
+package io.loglake.engine.memory;
 
 /** Lets a function whose one call may take long stop when its query is canceled. */
 public final class Cancellation {

@@ -1,8 +1,7 @@
-package io.loglake.engine;
+package io.loglake.engine.expression;
 
 import io.loglake.core.type.DataType;
 import io.loglake.engine.function.Casts;
-import io.loglake.engine.function.TemporalRewrites;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;

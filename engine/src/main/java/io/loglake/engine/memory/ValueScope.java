@@ -1,10 +1,8 @@
-package io.loglake.engine.function;
+package io.loglake.engine.memory;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.engine.Cancellation;
-import io.loglake.engine.memory.BatchMemory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;

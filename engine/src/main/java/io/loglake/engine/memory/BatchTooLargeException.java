@@ -1,4 +1,4 @@
-package io.loglake.engine.function;
+package io.loglake.engine.memory;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;

@@ -1,6 +1,5 @@
-package io.loglake.engine;
+package io.loglake.engine.memory;
 
-import io.loglake.engine.memory.Spiller;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

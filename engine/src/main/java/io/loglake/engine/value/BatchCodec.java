@@ -1,4 +1,4 @@
-package io.loglake.engine;
+package io.loglake.engine.value;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -10,10 +10,6 @@ import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.ObjectVector;
-import io.loglake.engine.value.ByteReader;
-import io.loglake.engine.value.ByteWriter;
-import io.loglake.engine.value.Interval;
-import io.loglake.engine.value.Numbers;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;

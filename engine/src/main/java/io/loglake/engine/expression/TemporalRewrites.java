@@ -1,11 +1,13 @@
-package io.loglake.engine.function;
+package io.loglake.engine.expression;
 
 import static io.loglake.engine.value.Timestamps.DAY_MICROS;
 import static io.loglake.engine.value.Timestamps.MILLISECOND_MICROS;
 import static java.util.Objects.requireNonNull;
 
 import io.loglake.core.type.DataType;
-import io.loglake.engine.FunctionCatalog;
+import io.loglake.engine.function.FixedTimeBins;
+import io.loglake.engine.function.Kernels;
+import io.loglake.engine.function.TemporalCasts;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;

@@ -1,4 +1,4 @@
-package io.loglake.engine;
+package io.loglake.engine.value;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

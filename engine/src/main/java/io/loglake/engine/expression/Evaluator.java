@@ -1,4 +1,4 @@
-package io.loglake.engine;
+package io.loglake.engine.expression;
 
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
