@@ -13,6 +13,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.BackgroundSlowdown;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
+import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
@@ -363,7 +364,14 @@ class CompactionTest {
 
     harness.runJobs(MINUTE);
 
-    assertThat(harness.listFiles()).hasSizeGreaterThan(3).allMatch(file -> file.level() == 2);
+    assertThat(harness.listFiles())
+        .hasSizeGreaterThan(3)
+        .allMatch(
+            file ->
+                file.level() == 2
+                    && BucketPaths.parseBuckets(file.path())
+                        .orElseThrow()
+                        .overlaps(file.buckets()));
     assertThat(maxRunningCount.get()).isBetween(1, 2);
   }
 
