@@ -116,17 +116,7 @@ class CsvHeaderFinderTest {
   @Test
   void takesNoDecimalCommaForTheSeparator() throws IOException {
     String text = "Lyon;980,00/Osaka;about 1.234,00";
-    ImportOptions options =
-        new ImportOptions(
-            null,
-            StandardCharsets.UTF_8,
-            "",
-            ImportOptions.DecimalMark.COMMA,
-            null,
-            List.of("city", "zip"),
-            null,
-            null,
-            "");
+    ImportOptions options = createDecimalCommaOptions();
 
     assertThat(readCities(text, options)).containsExactly("Lyon ", "Osaka ");
     assertThat(readCities("3,50;\"Dupont/12, rue Pasteur\"/4,25;Martin", options))
@@ -139,17 +129,7 @@ class CsvHeaderFinderTest {
 
   @Test
   void keepsTheSeparatorDespiteAnIrregularLine() throws IOException {
-    ImportOptions options =
-        new ImportOptions(
-            null,
-            StandardCharsets.UTF_8,
-            "",
-            ImportOptions.DecimalMark.COMMA,
-            null,
-            List.of("city", "zip"),
-            null,
-            null,
-            "");
+    ImportOptions options = createDecimalCommaOptions();
 
     assertThat(readCities("4,25;Martin;/3,5;Lee;", options)).containsExactly("4,25 ", "3,5 ");
     assertThat(readCities("4,25;Martin/".repeat(49) + "3,5;\"a/b, c\"", options))
@@ -212,6 +192,19 @@ class CsvHeaderFinderTest {
       })
   void refusesQuotesThatMayOrMayNotJoinLines(String text) {
     assertThatThrownBy(() -> readCities(text)).hasMessageContaining("--quoting");
+  }
+
+  private static ImportOptions createDecimalCommaOptions() {
+    return new ImportOptions(
+        null,
+        StandardCharsets.UTF_8,
+        "",
+        ImportOptions.DecimalMark.COMMA,
+        null,
+        List.of("city", "zip"),
+        null,
+        null,
+        "");
   }
 
   private static ImportOptions createHeaderlessOptions(String... columnNames) {

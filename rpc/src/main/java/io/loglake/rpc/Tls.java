@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
+import java.net.http.HttpClient;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -84,5 +85,15 @@ public final class Tls {
   /** Returns the client context for libraries that do not use Netty. */
   public Optional<SSLContext> getJdkClientContext() {
     return getClientContext().map(context -> ((JdkSslContext) context).context());
+  }
+
+  /** Creates a client for the HTTP endpoints of this cluster's nodes. It uses no proxy. */
+  public HttpClient createHttpClient() {
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    getJdkClientContext().ifPresent(builder::sslContext);
+    return builder.build();
   }
 }

@@ -89,6 +89,14 @@ public record UserAccount(
   }
 
   UserAccount withGrants(Grants newGrants) {
+    return withGrants(newGrants, writeGrants);
+  }
+
+  UserAccount withWriteGrants(Set<WriteGrant> newGrants) {
+    return withGrants(grants, newGrants);
+  }
+
+  private UserAccount withGrants(@Nullable Grants newGrants, Set<WriteGrant> newWriteGrants) {
     return new UserAccount(
         FORMAT_VERSION,
         name,
@@ -99,21 +107,7 @@ public record UserAccount(
         memoryLimitBytes,
         userId,
         newGrants,
-        writeGrants);
-  }
-
-  UserAccount withWriteGrants(Set<WriteGrant> newGrants) {
-    return new UserAccount(
-        FORMAT_VERSION,
-        name,
-        scramVerifier,
-        isAdmin,
-        maxConcurrentQueries,
-        timeLimitMillis,
-        memoryLimitBytes,
-        userId,
-        grants,
-        newGrants);
+        newWriteGrants);
   }
 
   Duration limitTimeout(Duration timeout) {

@@ -28,12 +28,7 @@ public final class NodeCounters implements AutoCloseable {
 
   public NodeCounters(Settings settings) {
     this.settings = settings;
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY);
-    Tls.create(settings).getJdkClientContext().ifPresent(builder::sslContext);
-    client = builder.build();
+    client = Tls.create(settings).createHttpClient();
   }
 
   public CompletableFuture<Map<String, Double>> fetchCounters(NodeInfo node) {

@@ -28,12 +28,7 @@ final class NodeProbe implements AutoCloseable {
 
   NodeProbe(Settings settings) {
     urlPrefix = NodeSettings.isTlsEnabled(settings) ? "https://" : "http://";
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY);
-    Tls.create(settings).getJdkClientContext().ifPresent(builder::sslContext);
-    client = builder.build();
+    client = Tls.create(settings).createHttpClient();
   }
 
   String getHttpUrl(LocalNode node) {
