@@ -4,6 +4,7 @@ import io.loglake.bench.catalog.NodesCommand;
 import io.loglake.bench.fanout.FanOutCommand;
 import io.loglake.bench.faults.FaultsCommand;
 import io.loglake.bench.fresh.FreshFilesCommand;
+import io.loglake.bench.history.HistoryCommand;
 import io.loglake.bench.ingest.IngestCommand;
 import io.loglake.bench.peak.PeakCommand;
 import io.loglake.bench.peers.PeersCommand;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Command;
       FanOutCommand.class,
       FaultsCommand.class,
       FreshFilesCommand.class,
+      HistoryCommand.class,
       IngestCommand.class,
       NodesCommand.class,
       PeakCommand.class,

@@ -2,18 +2,30 @@ package io.loglake.workload;
 
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Seeded shopping traffic. Sessions start at a constant rate on the epoch time line, and each is a
- * pure function of the seed and its index, so any process can regenerate any part of the traffic.
+ * Seeded shopping traffic. Sessions start in the order of their indexes, and each is a pure
+ * function of the seed and its index, so any process can regenerate any part of the traffic.
  *
  * @param recordsPerSecond the mean arrival rate; event ids are unique up to 2.2 million
  * @param hasSkew whether five bots produce 10% of the records and 2% have no user
  * @param botLifetimeMillis how often the bots change their user ids, or 0 for never
+ * @param cycle how the rate varies, or null for a constant rate
  */
 public record EventGenerator(
-    long seed, double recordsPerSecond, long userCount, boolean hasSkew, long botLifetimeMillis) {
+    long seed,
+    double recordsPerSecond,
+    long userCount,
+    boolean hasSkew,
+    long botLifetimeMillis,
+    @Nullable DailyCycle cycle) {
   public static final long DEFAULT_USER_COUNT = 50_000_000;
+
+  public EventGenerator(
+      long seed, double recordsPerSecond, long userCount, boolean hasSkew, long botLifetimeMillis) {
+    this(seed, recordsPerSecond, userCount, hasSkew, botLifetimeMillis, null);
+  }
 
   /** Returns the generator of the reference workload. */
   public static EventGenerator create(long seed, double recordsPerSecond) {
@@ -22,8 +34,10 @@ public record EventGenerator(
 
   /** Returns the index of the first session that starts at or after {@code epochMillis}. */
   public long findSessionIndex(long epochMillis) {
-    long index = (long) (epochMillis / getSessionIntervalMillis()) - 1;
-    while (getSessionStartMillis(index) < epochMillis) {
+    double uniformMillis =
+        cycle == null ? (double) epochMillis : cycle.toUniformMillis(epochMillis);
+    long index = (long) (uniformMillis / getSessionIntervalMillis()) - 1;
+    while (Math.max(getSessionStartMillis(index), getMinArrivalMillis(index)) < epochMillis) {
       index++;
     }
     return index;
@@ -59,7 +73,14 @@ public record EventGenerator(
   }
 
   long getSessionStartMillis(long sessionIndex) {
-    return (long) (sessionIndex * getSessionIntervalMillis());
+    double uniformMillis = sessionIndex * getSessionIntervalMillis();
+    return cycle == null ? (long) uniformMillis : cycle.toEpochMillis(uniformMillis);
+  }
+
+  long getMinArrivalMillis(long sessionIndex) {
+    return cycle == null
+        ? Long.MIN_VALUE
+        : cycle.getMinArrivalMillis(sessionIndex * getSessionIntervalMillis());
   }
 
   private double getSessionIntervalMillis() {

@@ -47,6 +47,7 @@ public final class Session {
   private final long sessionSeed;
   private final long userId;
   private final boolean isBot;
+  private final long minArrivalMillis;
   private short[] typeTable = BOT_TYPES;
   private int remainingEventCount = -1;
   private int gapBoundMillis;
@@ -57,6 +58,7 @@ public final class Session {
     this.sessionIndex = sessionIndex;
     sessionSeed = draw(draw(generator.seed(), 0), sessionIndex);
     arrivalMillis = generator.getSessionStartMillis(sessionIndex);
+    minArrivalMillis = generator.getMinArrivalMillis(sessionIndex);
     double userClass = generator.hasSkew() ? drawFraction(sessionSeed, 0) : 1;
     int botIndex = 0;
     while (botIndex < CUMULATIVE_BOT_SHARES.length
@@ -82,6 +84,7 @@ public final class Session {
     sessionSeed = source.sessionSeed;
     userId = source.userId;
     isBot = source.isBot;
+    minArrivalMillis = source.minArrivalMillis;
     typeTable = source.typeTable;
     remainingEventCount = source.remainingEventCount;
     gapBoundMillis = source.gapBoundMillis;
@@ -99,11 +102,13 @@ public final class Session {
     if (remainingEventCount < 0) {
       initializeEvents();
     }
-    if (remainingEventCount == 0) {
-      return false;
-    }
-    eventSeed = draw(sessionSeed, 100 + remainingEventCount--);
-    arrivalMillis += 1 + drawInteger(eventSeed, 0, gapBoundMillis);
+    do {
+      if (remainingEventCount == 0) {
+        return false;
+      }
+      eventSeed = draw(sessionSeed, 100 + remainingEventCount--);
+      arrivalMillis += 1 + drawInteger(eventSeed, 0, gapBoundMillis);
+    } while (arrivalMillis < minArrivalMillis);
     return true;
   }
 

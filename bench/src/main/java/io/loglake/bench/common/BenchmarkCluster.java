@@ -8,6 +8,7 @@ import io.loglake.server.ClusterConnection;
 import io.loglake.server.config.ResourcePlan;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.ClusterStatus;
+import io.loglake.server.local.LaunchCustomizer;
 import io.loglake.server.local.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,7 @@ public final class BenchmarkCluster {
       paramLabel = "ROLE=N",
       split = ",",
       description =
-          "Nodes by role, such as query=4,blob=3. Default: those of cluster start, but one blob node if the disk is too small for three replicas.")
+          "Nodes by role, such as query=4,blob=3. Default: those of cluster start, or for bench history six query nodes with the blob role; but one blob node if the disk is too small for three replicas.")
   Map<Role, Integer> nodeCounts = new HashMap<>();
 
   @Option(
@@ -73,8 +75,8 @@ public final class BenchmarkCluster {
     private final boolean wasRunning;
     private final Thread shutdownHook = new Thread(this::stopCluster);
 
-    private Running(Path directory, boolean isTemporary) {
-      cluster = new LocalCluster(directory);
+    private Running(Path directory, LaunchCustomizer customizer, boolean isTemporary) {
+      cluster = new LocalCluster(directory, customizer);
       this.isTemporary = isTemporary;
       wasRunning =
           cluster.exists()
@@ -114,33 +116,57 @@ public final class BenchmarkCluster {
     return coreCount == null ? defaultCount : coreCount;
   }
 
+  /** Restarts the query nodes with {@code values}, which {@code --set} overrides. */
+  public void restartQueryNodes(LocalCluster cluster, Map<String, String> values) {
+    Map<String, String> merged = new HashMap<>(values);
+    merged.putAll(settings);
+    cluster.stopNodes(
+        cluster.getStatus().getNodes(Role.QUERY).stream()
+            .map(ClusterStatus.NodeStatus::id)
+            .toList());
+    cluster.start(new ClusterOptions(null, Map.of(), null, null, merged));
+  }
+
   public long getMemoryBytes() {
     return memory == null ? ResourcePlan.getMachineMemoryBytes() / 4 * 3 : Units.parseBytes(memory);
   }
 
-  /** Starts a cluster for a table of {@code rowCount} rows. Flags override {@code defaults}. */
+  /**
+   * Starts a cluster for a table of {@code rowCount} rows. Flags override {@code defaults}. If
+   * those have no blob node, the nodes are {@link ZonedNodes}.
+   */
   public Running start(ClusterOptions defaults, long rowCount) throws IOException {
-    Running running =
-        new Running(
-            directory == null ? Files.createTempDirectory("loglake-bench") : directory,
-            directory == null);
+    LocalCluster existing =
+        new LocalCluster(
+            directory == null ? Files.createTempDirectory("loglake-bench") : directory);
     Map<Role, Integer> counts = new HashMap<>();
     Map<String, String> values = new HashMap<>();
-    if (!running.cluster.exists()) {
+    if (!existing.exists()) {
+      counts.putAll(defaults.nodeCounts());
       long usableBytes =
-          Files.getFileStore(
-                  Files.createDirectories(running.cluster.getDirectory().resolveSibling("")))
+          Files.getFileStore(Files.createDirectories(existing.getDirectory().resolveSibling("")))
               .getUsableSpace();
       if (usableBytes < rowCount * (3 * REPLICA_BYTES_PER_ROW + CACHE_BYTES_PER_ROW)) {
         counts.put(Role.BLOB, 1);
       }
-      counts.putAll(defaults.nodeCounts());
+
       // All nodes share one disk, which cannot hold an hour of replaced files.
       values.putAll(Map.of("catalog.snapshot_retention", "2m", "kafka.trim_delay", "30s"));
       values.putAll(defaults.settings());
     }
     counts.putAll(nodeCounts);
     values.putAll(settings);
+    boolean lacksBlobNodes =
+        existing.exists()
+            ? existing.getStatus().getNodes(Role.BLOB).isEmpty()
+            : Objects.equals(counts.get(Role.BLOB), 0);
+    Running running =
+        new Running(
+            existing.getDirectory(),
+            Objects.equals(defaults.nodeCounts().get(Role.BLOB), 0)
+                ? new ZonedNodes(lacksBlobNodes)
+                : LaunchCustomizer.NONE,
+            directory == null);
     ClusterStatus status =
         running.cluster.start(
             new ClusterOptions(

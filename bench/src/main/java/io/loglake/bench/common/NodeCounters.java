@@ -1,6 +1,8 @@
 package io.loglake.bench.common;
 
+import io.loglake.core.Futures;
 import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
 import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Settings;
 import io.loglake.rpc.Tls;
@@ -13,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -23,6 +26,7 @@ public final class NodeCounters implements AutoCloseable {
   private static final Pattern COUNTER =
       Pattern.compile("(loglake|process_cpu|jvm_gc_pause)\\w*_(total|sum|count)(\\{.*)?");
 
+  private static final Pattern CACHE_GAUGE = Pattern.compile("loglake_cache_(\\w+)_bytes(\\{.*)?");
   private final Settings settings;
   private final HttpClient client;
 
@@ -35,8 +39,25 @@ public final class NodeCounters implements AutoCloseable {
     return fetchSeries(node, COUNTER);
   }
 
+  /**
+   * Returns the sum over the query nodes of each gauge {@code loglake_cache_NAME_bytes}, by name.
+   */
+  public Map<String, Double> fetchCacheBytes(Collection<NodeInfo> nodes) {
+    return nodes.stream()
+        .filter(node -> node.roles().contains(Role.QUERY))
+        .map(node -> fetchSeries(node, CACHE_GAUGE))
+        .toList()
+        .stream()
+        .flatMap(values -> Futures.await(values).entrySet().stream())
+        .collect(
+            Collectors.toMap(
+                series -> CACHE_GAUGE.matcher(series.getKey()).replaceAll("$1"),
+                Map.Entry::getValue,
+                Double::sum));
+  }
+
   /** Returns the matching values by Prometheus series name, or none if the node does not answer. */
-  public CompletableFuture<Map<String, Double>> fetchSeries(NodeInfo node, Pattern seriesName) {
+  private CompletableFuture<Map<String, Double>> fetchSeries(NodeInfo node, Pattern seriesName) {
     String credentials =
         Base64.getEncoder()
             .encodeToString(

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SqlClient implements AutoCloseable {
   private final List<String> urls;
+  private final @Nullable String userInfo;
   private final Predicate<String> isReachable;
   private volatile int urlIndex;
   private volatile @Nullable Connection connection;
@@ -33,10 +34,16 @@ public final class SqlClient implements AutoCloseable {
   }
 
   public SqlClient(String url) {
-    this(List.of(url), 0, _ -> true);
+    this(List.of(url), 0, null, _ -> true);
   }
 
-  public SqlClient(List<String> urls, int firstUrlIndex, Predicate<String> isReachable) {
+  /** {@code userInfo}, unless null, replaces the {@code user:password} of the URLs. */
+  public SqlClient(
+      List<String> urls,
+      int firstUrlIndex,
+      @Nullable String userInfo,
+      Predicate<String> isReachable) {
+    this.userInfo = userInfo;
     this.isReachable = isReachable;
     this.urls = urls;
     urlIndex = firstUrlIndex % urls.size();
@@ -67,8 +74,11 @@ public final class SqlClient implements AutoCloseable {
     SQLException failure = new SQLException("No query node is reachable", "08001");
     for (int attempt = 0; attempt <= urls.size() && !isClosed; attempt++) {
       try {
-        if (isReachable.test(urls.get(urlIndex))) {
-          current = SqlConnections.connect(urls.get(urlIndex));
+        String url = urls.get(urlIndex);
+        if (isReachable.test(url)) {
+          current =
+              SqlConnections.connect(
+                  userInfo == null ? url : url.replaceFirst("//[^@]*", "//" + userInfo));
           connection = current;
           pinnedSnapshotId = 0;
           if (isClosed) {

@@ -10,6 +10,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.server.ClusterConnection;
@@ -17,7 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
@@ -30,6 +33,8 @@ final class ClusterMonitor {
   private final BenchmarkTable table;
   private final ClusterConnection cluster;
   private final AtomicLong createdFileCount = new AtomicLong();
+  private final Queue<Long> finalMergeMillis = new ConcurrentLinkedQueue<>();
+  private final Map<String, Double> maxCacheBytes = new TreeMap<>();
   private final List<TableState> states = new ArrayList<>();
   private final Map<String, Map<String, Double>> counterDeltas = new TreeMap<>();
 
@@ -46,15 +51,41 @@ final class ClusterMonitor {
     return counterDeltas;
   }
 
+  Map<String, Double> getMaxCacheBytes() {
+    return maxCacheBytes;
+  }
+
+  List<Long> getFinalMergeMillis() {
+    return List.copyOf(finalMergeMillis);
+  }
+
+  private void recordChange(TableChange change) {
+    if (change.tableId() == table.getDefinition().tableId()) {
+      createdFileCount.addAndGet(change.addedFiles().size());
+      if (change.operation() == TableChange.Operation.COMPACT
+          && change.addedFiles().stream().anyMatch(file -> file.level() > 1)) {
+        finalMergeMillis.add(System.currentTimeMillis());
+      }
+    }
+  }
+
+  void recordCacheSizes(Schedule schedule) {
+    try (NodeCounters counters = new NodeCounters(cluster.getSettings())) {
+      for (long timeMillis = schedule.measureStartMillis();
+          timeMillis < schedule.getNormalEndMillis();
+          timeMillis = System.currentTimeMillis() + Benchmarks.INTERVAL_MILLIS) {
+        Benchmarks.sleepUntil(timeMillis);
+        counters
+            .fetchCacheBytes(cluster.getCatalog().getNodes())
+            .forEach((gauge, bytes) -> maxCacheBytes.merge(gauge, bytes, Math::max));
+      }
+    }
+  }
+
   void recordTable(Schedule schedule) {
     long tableId = table.getDefinition().tableId();
     Benchmarks.sleepUntil(schedule.startMillis());
-    cluster
-        .getCatalog()
-        .addChangeListener(
-            change ->
-                createdFileCount.addAndGet(
-                    change.tableId() == tableId ? change.addedFiles().size() : 0));
+    cluster.getCatalog().addChangeListener(this::recordChange);
     for (long timeMillis = schedule.startMillis();
         timeMillis < schedule.endMillis() + INTERVAL_MILLIS;
         timeMillis += INTERVAL_MILLIS) {
@@ -88,7 +119,7 @@ final class ClusterMonitor {
     try (NodeCounters counters = new NodeCounters(cluster.getSettings())) {
       Benchmarks.sleepUntil(schedule.measureStartMillis());
       var firstValues = nodes.stream().map(counters::fetchCounters).toList();
-      Benchmarks.sleepUntil(schedule.endMillis());
+      Benchmarks.sleepUntil(schedule.getNormalEndMillis());
       var lastValues = nodes.stream().map(counters::fetchCounters).toList();
       for (int index = 0; index < nodes.size(); index++) {
         Map<String, Double> first = Futures.await(firstValues.get(index));

@@ -6,10 +6,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the errors of a run by kind, and prints the first of each. Thread-safe. */
-final class ErrorLog {
+public final class ErrorLog {
   private final Map<String, LoadResult.ErrorCount> errors = new TreeMap<>();
 
-  synchronized void recordError(String kind, @Nullable String message) {
+  public synchronized void recordError(String kind, @Nullable String message) {
     if (!errors.containsKey(kind)) {
       Benchmarks.printProgress("First error of kind " + kind + ": " + message);
     }

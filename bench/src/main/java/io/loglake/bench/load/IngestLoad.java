@@ -78,7 +78,7 @@ final class IngestLoad {
             partitions.size(),
             (int)
                 Math.ceil(
-                    dataset.generator().recordsPerSecond()
+                    dataset.getLiveRecordsPerSecond()
                         * Math.max(1, ingestFactor)
                         / part.count
                         / RECORDS_PER_SECOND_PER_THREAD));
@@ -122,8 +122,7 @@ final class IngestLoad {
   /** Returns about the arrival time of the newest record in Kafka before this run. */
   long getStartArrivalMillis() {
     return dataset.liveStartMillis()
-        + (long)
-            (Arrays.stream(startOffsets).sum() * 1000 / dataset.generator().recordsPerSecond());
+        + (long) (Arrays.stream(startOffsets).sum() * 1000 / dataset.getLiveRecordsPerSecond());
   }
 
   long getLastArrivalMillis() {
@@ -289,7 +288,14 @@ final class IngestLoad {
     private void produceTick() {
       arrivalMillis += EventStream.TICK_MILLIS;
       lastArrivalMillis.accumulateAndGet(arrivalMillis, Math::max);
-      long maxTickEventCount = 100 + dataset.estimateRowCount(4L * EventStream.TICK_MILLIS);
+      long maxTickEventCount =
+          100
+              + (long)
+                  (Math.max(
+                          dataset.getLiveRecordsPerSecond(), dataset.generator().recordsPerSecond())
+                      * 4
+                      * EventStream.TICK_MILLIS
+                      / 1000);
       stream.advanceTo(
           arrivalMillis,
           event -> {

@@ -7,13 +7,17 @@ import io.loglake.bench.query.Dataset;
 import io.loglake.bench.query.WorkloadQuery.QueryClass;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
- * What one part of a run observed. Only part 0 has {@code tableStates} and {@code counterDeltas}.
+ * What one part of a run observed. Only part 0 observes the table and the nodes.
  *
  * @param lastArrivalMillis no produced record has a later arrival time
  * @param counterDeltas by role, the increase of each counter of {@code /metrics} during the
  *     measured time
+ * @param maxCacheBytes by cache gauge, the largest sum over all nodes
+ * @param finalMergeMillis the commit times of merges above level 1
  * @param errors by SQLSTATE or source, a count and the first message
  */
 public record LoadResult(
@@ -29,8 +33,14 @@ public record LoadResult(
     List<IngestState> ingestStates,
     List<TableState> tableStates,
     Map<String, Map<String, Double>> counterDeltas,
+    Map<String, Double> maxCacheBytes,
+    List<Long> finalMergeMillis,
     List<Sample> samples,
     Map<String, ErrorCount> errors) {
+  public static List<Sample> listSamples(List<LoadResult> parts) {
+    return parts.stream().flatMap(part -> part.samples().stream()).toList();
+  }
+
   LoadResult keepSamplesOnly() {
     return new LoadResult(
         part,
@@ -45,13 +55,15 @@ public record LoadResult(
         List.of(),
         List.of(),
         Map.of(),
+        Map.of(),
+        List.of(),
         samples,
         Map.of());
   }
 
   /**
    * {@code failure} is empty, or the SQLSTATE, or {@code unfinished}. {@code coordinator} is the
-   * address of the last attempt's query node. {@code shape} is empty except for a varied query.
+   * address of the last attempt's query node. {@code shape} is that of the {@link QueryRequest}.
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record QueryTiming(
@@ -65,6 +77,22 @@ public record LoadResult(
       String shape) {
     public static Latencies summarizeLatencies(List<QueryTiming> timings) {
       return Latencies.summarize(timings.stream().mapToDouble(QueryTiming::getSeconds));
+    }
+
+    public static Latencies summarizeClass(List<QueryTiming> timings, QueryClass queryClass) {
+      return summarizeLatencies(
+          timings.stream().filter(timing -> timing.queryClass == queryClass).toList());
+    }
+
+    public static Map<String, Latencies> summarizeShapes(List<QueryTiming> timings) {
+      return timings.stream()
+          .filter(timing -> !timing.shape.isEmpty())
+          .collect(
+              Collectors.groupingBy(
+                  QueryTiming::shape,
+                  TreeMap::new,
+                  Collectors.collectingAndThen(
+                      Collectors.toList(), QueryTiming::summarizeLatencies)));
     }
 
     public double getSeconds() {

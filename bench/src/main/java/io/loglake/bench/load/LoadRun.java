@@ -6,6 +6,7 @@ import io.loglake.bench.common.Part;
 import io.loglake.bench.common.SqlClient;
 import io.loglake.bench.load.LoadResult.QueryTiming;
 import io.loglake.bench.query.Dataset;
+import io.loglake.bench.query.WorkloadQuery.QueryClass;
 import io.loglake.bench.table.BenchmarkTable;
 import io.loglake.core.Futures;
 import java.time.Instant;
@@ -13,9 +14,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /** Runs one part's share of the load against a running cluster. */
@@ -24,14 +26,16 @@ public final class LoadRun {
 
   /**
    * @param startMillis the time at which all parts start, or 0 to start once connected
-   * @param scheduleListener runs on its own thread once the schedule is known
+   * @param scheduleListener runs on its own thread once the schedule is known, and may record
+   *     errors
    */
   public static LoadResult runLoad(
       BenchmarkTable table,
       LoadOptions options,
+      Traffic traffic,
       Part part,
       long startMillis,
-      Consumer<Schedule> scheduleListener) {
+      BiConsumer<Schedule, ErrorLog> scheduleListener) {
     Dataset dataset = table.getDataset();
     ErrorLog errors = new ErrorLog();
     List<String> urls = NodeAddresses.listSqlUrls(table.getCluster());
@@ -39,13 +43,19 @@ public final class LoadRun {
     // A poll that waited for a dead machine would make all records look stale.
     List<String> pollUrls = urls.stream().map(url -> url + "&socketTimeout=5").toList();
     ClusterMonitor monitor = new ClusterMonitor(table);
-    try (QueryLoad queries = new QueryLoad(dataset, urls, options, part, errors);
+    AnswerSampler sampler =
+        new AnswerSampler(dataset, traffic, (double) options.sampleCount / part.count, errors);
+    try (QueryLoad queries = new QueryLoad(dataset, urls, sampler, part, errors);
         ExecutorService executor = Executors.newCachedThreadPool()) {
+      int scanClientCount = traffic.addClients(queries, options, part);
+      addLookups(queries, options, part);
+      queries.openConnections();
       Schedule schedule =
-          Schedule.create(
-              startMillis > 0 ? startMillis : System.currentTimeMillis(),
-              ingest.getStartArrivalMillis(),
-              options);
+          traffic.extendSchedule(
+              Schedule.create(
+                  startMillis > 0 ? startMillis : System.currentTimeMillis(),
+                  ingest.getStartArrivalMillis(),
+                  options));
       if (startMillis > 0 && System.currentTimeMillis() > schedule.measureStartMillis()) {
         errors.recordError(
             "late start",
@@ -64,12 +74,16 @@ public final class LoadRun {
               List.of(
                   () -> queries.runClients(schedule),
                   () ->
-                      ingest.runProducers(schedule, new SqlClient(pollUrls, part.index, _ -> true)),
+                      ingest.runProducers(
+                          schedule, new SqlClient(pollUrls, part.index, null, _ -> true)),
                   () -> printProgress(queries, schedule, part),
-                  () -> scheduleListener.accept(schedule)));
+                  () -> scheduleListener.accept(schedule, errors)));
       if (part.index == 0) {
         Collections.addAll(
-            tasks, () -> monitor.recordTable(schedule), () -> monitor.recordCounters(schedule));
+            tasks,
+            () -> monitor.recordTable(schedule),
+            () -> monitor.recordCounters(schedule),
+            () -> monitor.recordCacheSizes(schedule));
       }
       tasks.stream().map(executor::submit).toList().forEach(Futures::await);
       return new LoadResult(
@@ -78,15 +92,36 @@ public final class LoadRun {
           dataset,
           schedule,
           ingest.getLastArrivalMillis(),
-          queries.getScanClientCount(),
+          scanClientCount,
           queries.getConnectionCount(),
           queries.getTimings(),
           ingest.getProbes(),
           ingest.getStates(),
           monitor.getStates(),
           monitor.getCounterDeltas(),
-          queries.getSamples(),
+          monitor.getMaxCacheBytes(),
+          monitor.getFinalMergeMillis(),
+          sampler.getSamples(),
           errors.getErrors());
+    }
+  }
+
+  /** Gives the lookups all connections that the scans leave. */
+  private static void addLookups(QueryLoad queries, LoadOptions options, Part part) {
+    double lookupsPerSecond = options.lookupsPerSecond / part.count;
+    BlockingQueue<SqlClient> pool =
+        queries.createPool(
+            part.getShareStart(options.connectionCount),
+            Math.max(
+                part.getShare(options.connectionCount) - queries.getConnectionCount(),
+                (int) Math.ceil(lookupsPerSecond)),
+            null);
+    if (lookupsPerSecond > 0) {
+      queries.addOpenLoop(
+          List.of(pool),
+          _ -> lookupsPerSecond,
+          (generator, _, nowMillis) ->
+              QueryRequest.of(generator.drawQuery(QueryClass.LOOKUP, nowMillis)));
     }
   }
 

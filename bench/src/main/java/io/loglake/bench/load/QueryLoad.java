@@ -1,26 +1,18 @@
 package io.loglake.bench.load;
 
-import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.bench.common.Benchmarks;
 import io.loglake.bench.common.Part;
 import io.loglake.bench.common.SqlClient;
 import io.loglake.bench.load.LoadResult.QueryTiming;
-import io.loglake.bench.oracle.Sample;
-import io.loglake.bench.oracle.VariedOracle;
+import io.loglake.bench.oracle.Oracle;
 import io.loglake.bench.query.Dataset;
 import io.loglake.bench.query.QueryGenerator;
 import io.loglake.bench.query.WorkloadQuery;
-import io.loglake.bench.query.WorkloadQuery.QueryClass;
 import io.loglake.core.Futures;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -30,81 +22,139 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongFunction;
-import java.util.function.Supplier;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One part's query clients. The load continues until the last measured query has finished, so that
  * it gains nothing from the end.
  */
-final class QueryLoad implements AutoCloseable {
+public final class QueryLoad implements AutoCloseable {
   private static final long RETRY_DELAY_MILLIS = 200;
+  private static final int CONNECT_THREAD_COUNT = 16;
 
   private final Dataset dataset;
-  private final LoadOptions options;
-  private final Part part;
+  private final List<String> urls;
+  private final AnswerSampler sampler;
+  private final OverloadGuard overloadGuard;
   private final ErrorLog errors;
   private final List<SqlClient> clients = new ArrayList<>();
-  private final List<SqlClient> lookupClients;
-  private final List<SqlClient> variedClients;
-  private final List<String> urls;
+  private final List<Consumer<Schedule>> loopStarters = new ArrayList<>();
   private final CoordinatorMonitor coordinators = new CoordinatorMonitor();
-  private final int scanClientCount;
   private final Queue<QueryTiming> timings = new ConcurrentLinkedQueue<>();
-  private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
-  private final Map<QueryClass, AtomicInteger> sampleCounts = new EnumMap<>(QueryClass.class);
   private final AtomicInteger runningCount = new AtomicInteger();
   private volatile boolean isStopped;
 
-  /** Opens this part's connections, spread over {@code urls}. */
-  QueryLoad(Dataset dataset, List<String> urls, LoadOptions options, Part part, ErrorLog errors) {
+  /** Draws the queries of one loop. */
+  public interface QuerySource {
+    /** {@code nowMillis} is the arrival time of the newest records. */
+    QueryRequest drawQuery(QueryGenerator generator, Schedule schedule, long nowMillis);
+  }
+
+  QueryLoad(Dataset dataset, List<String> urls, AnswerSampler sampler, Part part, ErrorLog errors) {
+    overloadGuard = new OverloadGuard(part.count);
     this.dataset = dataset;
     this.urls = urls;
-    this.options = options;
-    this.part = part;
+    this.sampler = sampler;
     this.errors = errors;
-    scanClientCount = part.getShare(options.scanClientCount);
-    int lookupClientCount =
-        Math.max(
-            part.getShare(options.connectionCount) - scanClientCount,
-            (int) Math.ceil(options.lookupsPerSecond / part.count));
-    for (int index = 0; index < scanClientCount + lookupClientCount; index++) {
-      clients.add(
-          new SqlClient(
-              urls,
-              part.index
-                      * Math.ceilDiv(
-                          index < scanClientCount
-                              ? options.scanClientCount
-                              : options.connectionCount,
-                          part.count)
-                  + index,
-              coordinators::isReachable));
-    }
-    lookupClients = List.copyOf(clients.subList(scanClientCount, clients.size()));
-    variedClients =
-        IntStream.range(0, part.getShare(options.variedClientCount))
+  }
+
+  /**
+   * Returns idle connections to consecutive query nodes.
+   *
+   * @param userInfo {@code user:password}, or null for the administrator
+   */
+  public BlockingQueue<SqlClient> createPool(
+      int firstUrlIndex, int connectionCount, @Nullable String userInfo) {
+    List<SqlClient> pool =
+        IntStream.range(0, connectionCount)
             .mapToObj(
                 index ->
-                    new SqlClient(
-                        urls,
-                        part.getShareStart(options.variedClientCount) + index,
-                        coordinators::isReachable))
+                    new SqlClient(urls, firstUrlIndex + index, userInfo, coordinators::isReachable))
             .toList();
-    clients.addAll(variedClients);
-    Arrays.stream(QueryClass.values())
-        .forEach(queryClass -> sampleCounts.put(queryClass, new AtomicInteger()));
-    try (ExecutorService executor = Executors.newFixedThreadPool(16)) {
+    clients.addAll(pool);
+    return new LinkedBlockingQueue<>(pool);
+  }
+
+  /** Adds a client that sends each query when the previous one has finished. */
+  public void addClosedLoop(
+      int urlIndex, ToLongFunction<Schedule> getStartMillis, QuerySource source) {
+    BlockingQueue<SqlClient> pool = createPool(urlIndex, 1, null);
+    addLoop(
+        Thread.ofVirtual(),
+        (generator, schedule) -> {
+          Benchmarks.sleepUntil(getStartMillis.applyAsLong(schedule));
+          while (!isStopped) {
+            if (!runQuery(
+                pool, drawQuery(source, generator, schedule), System.nanoTime(), schedule)) {
+              Benchmarks.sleepUntil(System.currentTimeMillis() + RETRY_DELAY_MILLIS);
+            }
+          }
+        });
+  }
+
+  /**
+   * Adds queries at Poisson arrival times, each on a random one of {@code pools}. Latency counts
+   * from that time, also when no connection is free.
+   *
+   * @param getRate returns the positive number of queries a second, from the milliseconds since the
+   *     start
+   */
+  public void addOpenLoop(
+      List<BlockingQueue<SqlClient>> pools, LongToDoubleFunction getRate, QuerySource source) {
+    addLoop(
+        Thread.ofPlatform().name("query-dispatcher").daemon(),
+        (generator, schedule) -> {
+          RandomGenerator random = generator.getRandom();
+          long dueNanos = System.nanoTime();
+          while (!isStopped) {
+            dueNanos +=
+                (long)
+                    (random.nextExponential()
+                        * 1e9
+                        / getRate.applyAsDouble(toWallMillis(dueNanos) - schedule.startMillis()));
+            QueryRequest request = drawQuery(source, generator, schedule);
+            BlockingQueue<SqlClient> pool = pools.get(random.nextInt(pools.size()));
+            Uninterruptibles.sleepUninterruptibly(
+                dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            long startNanos = dueNanos;
+            Thread.startVirtualThread(() -> runQuery(pool, request, startNanos, schedule));
+          }
+        });
+  }
+
+  private void addLoop(Thread.Builder thread, BiConsumer<QueryGenerator, Schedule> loop) {
+    QueryGenerator generator = new QueryGenerator(dataset, ThreadLocalRandom.current().nextLong());
+    loopStarters.add(
+        schedule ->
+            thread.start(
+                () -> {
+                  try {
+                    loop.accept(generator, schedule);
+                  } catch (RuntimeException exception) {
+                    errors.recordError("load generator", exception.toString());
+                  }
+                }));
+  }
+
+  private static QueryRequest drawQuery(
+      QuerySource source, QueryGenerator generator, Schedule schedule) {
+    return source.drawQuery(
+        generator, schedule, schedule.getArrivalMillis(System.currentTimeMillis()));
+  }
+
+  void openConnections() {
+    try (ExecutorService executor = Executors.newFixedThreadPool(CONNECT_THREAD_COUNT)) {
       clients.stream()
           .map(client -> executor.submit(client::connect))
           .toList()
           .forEach(Futures::await);
     }
-  }
-
-  int getScanClientCount() {
-    return scanClientCount;
   }
 
   int getConnectionCount() {
@@ -115,127 +165,70 @@ final class QueryLoad implements AutoCloseable {
     return List.copyOf(timings);
   }
 
-  List<Sample> getSamples() {
-    return List.copyOf(samples);
-  }
-
   void runClients(Schedule schedule) {
     coordinators.startProbes(urls, clients);
     Benchmarks.sleepUntil(schedule.startMillis());
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (int index = 0; index < scanClientCount; index++) {
-        SqlClient client = clients.get(index);
-        int number = part.getShareStart(options.scanClientCount) + index;
-        QueryClass queryClass = number % 5 % 2 == 0 ? QueryClass.CAMPAIGN : QueryClass.FUNNEL;
-        QueryGenerator generator =
-            new QueryGenerator(dataset, schedule.startMillis() * 31 + number);
-        executor.execute(
-            () ->
-                runScans(
-                    client, nowMillis -> generator.drawQuery(queryClass, nowMillis), schedule));
-      }
-      for (int index = 0; index < variedClients.size(); index++) {
-        SqlClient client = variedClients.get(index);
-        int number =
-            options.scanClientCount + part.getShareStart(options.variedClientCount) + index;
-        QueryGenerator generator =
-            new QueryGenerator(dataset, schedule.startMillis() * 31 + number);
-        executor.execute(
-            () -> {
-              Benchmarks.sleepUntil(schedule.variedStartMillis());
-              runScans(
-                  client,
-                  nowMillis -> generator.drawVariedQuery(options.variedSets, nowMillis),
-                  schedule);
-            });
-      }
-      if (options.lookupsPerSecond > 0) {
-        Thread.ofPlatform()
-            .name("lookup-dispatcher")
-            .daemon()
-            .start(() -> dispatchLookups(schedule));
-      }
-      Benchmarks.sleepUntil(schedule.endMillis());
-      while (runningCount.get() > 0 && System.currentTimeMillis() < schedule.deadlineMillis()) {
-        Benchmarks.sleepUntil(System.currentTimeMillis() + 50);
-      }
-      close();
-    }
-    // Aborted lookups record themselves as unfinished.
-    for (int attempt = 0; attempt < 200 && runningCount.get() > 0; attempt++) {
+    loopStarters.forEach(starter -> starter.accept(schedule));
+    Benchmarks.sleepUntil(schedule.endMillis());
+    waitForQueries(schedule.deadlineMillis());
+    close();
+    // Aborted and queued queries record themselves as unfinished.
+    waitForQueries(Long.MAX_VALUE);
+  }
+
+  private void waitForQueries(long deadlineMillis) {
+    while (runningCount.get() > 0 && System.currentTimeMillis() < deadlineMillis) {
       Benchmarks.sleepUntil(System.currentTimeMillis() + 50);
     }
   }
 
-  private void runScans(
-      SqlClient client, LongFunction<WorkloadQuery> drawQuery, Schedule schedule) {
-    while (!isStopped) {
-      long nowMillis = System.currentTimeMillis();
-      if (!runQuery(
-          () -> client,
-          drawQuery.apply(schedule.getArrivalMillis(nowMillis)),
-          System.nanoTime(),
-          schedule)) {
-        Benchmarks.sleepUntil(System.currentTimeMillis() + RETRY_DELAY_MILLIS);
-      }
-    }
+  private static long toWallMillis(long nanos) {
+    return System.currentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
   }
 
   /**
-   * Starts lookups at Poisson arrival times. Latency counts from that time, also when no connection
-   * is free.
-   */
-  private void dispatchLookups(Schedule schedule) {
-    BlockingQueue<SqlClient> idleClients = new LinkedBlockingQueue<>(lookupClients);
-    QueryGenerator generator =
-        new QueryGenerator(dataset, -schedule.startMillis() * 31 - part.index);
-    for (long dueNanos = System.nanoTime();
-        !isStopped;
-        dueNanos +=
-            (long)
-                (ThreadLocalRandom.current().nextExponential()
-                    * 1e9
-                    * part.count
-                    / options.lookupsPerSecond)) {
-      WorkloadQuery query =
-          generator.drawQuery(
-              QueryClass.LOOKUP, schedule.getArrivalMillis(System.currentTimeMillis()));
-      Uninterruptibles.sleepUninterruptibly(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-      long startNanos = dueNanos;
-      Thread.startVirtualThread(
-          () -> {
-            Supplier<SqlClient> client =
-                Suppliers.memoize(() -> Uninterruptibles.takeUninterruptibly(idleClients));
-            runQuery(client, query, startNanos, schedule);
-            idleClients.add(client.get());
-          });
-    }
-  }
-
-  /**
-   * Runs and records one query, and returns whether it succeeded. If its coordinator is lost, it
-   * runs again on another.
+   * Runs one query on the next free connection of {@code pool}, and returns whether it succeeded.
    */
   private boolean runQuery(
-      Supplier<SqlClient> clientSupplier, WorkloadQuery query, long startNanos, Schedule schedule) {
-    long startMillis =
-        System.currentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      BlockingQueue<SqlClient> pool, QueryRequest request, long startNanos, Schedule schedule) {
+    long startMillis = toWallMillis(startNanos);
+    int recordedCount = startMillis < schedule.endMillis() ? 1 : 0;
+    runningCount.addAndGet(recordedCount);
+    OverloadGuard.Admission admission =
+        overloadGuard.admitQuery(request.queryClass(), startMillis, schedule);
+    SqlClient client = Uninterruptibles.takeUninterruptibly(pool);
+    try (admission) {
+      admission.setAbortAction(client::disconnect);
+      return executeQuery(client, request, admission, startNanos, startMillis, schedule);
+    } finally {
+      pool.add(client);
+      runningCount.addAndGet(-recordedCount);
+    }
+  }
+
+  /** If the query's coordinator is lost, it runs again on another. */
+  private boolean executeQuery(
+      SqlClient client,
+      QueryRequest request,
+      OverloadGuard.Admission admission,
+      long startNanos,
+      long startMillis,
+      Schedule schedule) {
     boolean isRecorded = startMillis < schedule.endMillis();
-    runningCount.addAndGet(isRecorded ? 1 : 0);
-    SqlClient client = clientSupplier.get();
+    WorkloadQuery query = request.bindTime().apply(startMillis);
     boolean isSampled =
-        (!(query instanceof WorkloadQuery.Varied candidate)
-                || VariedOracle.canVerify(dataset, candidate))
-            && claimSample(query.getQueryClass(), startMillis, schedule);
-    String sql =
-        query.toSql(
-            dataset.table(),
-            isSampled ? ", current_snapshot_id('" + dataset.table() + "') AS snapshot_id" : "");
+        schedule.isMeasured(startMillis)
+            && Oracle.canVerify(dataset, query)
+            && sampler.claimSample(request.queryClass(), schedule);
+    String sql = query.toSql(dataset.table(), isSampled ? sampler.getExtraColumns() : "");
     List<List<String>> rows = List.of();
     String failure = "";
     int retryCount = 0;
     while (failure.isEmpty()) {
       try {
+        if (admission.isAborted()) {
+          throw new SQLException("The scan was not sent, or was aborted");
+        }
         if (isSampled) {
           rows = client.fetchRows(sql, 0);
         } else {
@@ -249,6 +242,7 @@ final class QueryLoad implements AutoCloseable {
               System.currentTimeMillis() + (retryCount++ == 0 ? 0 : RETRY_DELAY_MILLIS));
         } else {
           failure = isStopped ? "unfinished" : String.valueOf(exception.getSQLState());
+          failure = admission.isAborted() ? OverloadGuard.FAILURE : failure;
           if (isRecorded) {
             errors.recordError(failure, exception.getMessage() + " in: " + sql);
           }
@@ -258,77 +252,21 @@ final class QueryLoad implements AutoCloseable {
     if (isRecorded) {
       timings.add(
           new QueryTiming(
-              query.getQueryClass(),
+              request.queryClass(),
               startMillis,
               TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos),
-              getRangeRowCount(query),
+              query.range().rowCount(),
               client.getCoordinator(),
               failure,
               retryCount,
-              query instanceof WorkloadQuery.Varied varied ? varied.findShape().name() : ""));
+              request.shape()));
     }
-    if (isSampled && (!failure.isEmpty() || !keepSample(client, query, rows))) {
-      getSampleCount(query.getQueryClass()).decrementAndGet();
+    if (isSampled && failure.isEmpty()) {
+      sampler.keepSample(client, request, rows);
+    } else if (isSampled) {
+      sampler.releaseClaim(request.queryClass());
     }
-    runningCount.addAndGet(isRecorded ? -1 : 0);
     return failure.isEmpty();
-  }
-
-  private static long getRangeRowCount(WorkloadQuery query) {
-    return switch (query) {
-      case WorkloadQuery.Lookup _ -> 0;
-      case WorkloadQuery.Campaign campaign -> campaign.range().rowCount();
-      case WorkloadQuery.Funnel funnel -> funnel.range().rowCount();
-      case WorkloadQuery.Varied varied -> varied.range().rowCount();
-    };
-  }
-
-  private AtomicInteger getSampleCount(QueryClass queryClass) {
-    return Objects.requireNonNull(sampleCounts.get(queryClass));
-  }
-
-  /** Spreads the samples of each class evenly over the measured time. */
-  private boolean claimSample(QueryClass queryClass, long startMillis, Schedule schedule) {
-    int divisor =
-        switch (queryClass) {
-          case LOOKUP, CAMPAIGN, FUNNEL -> 3;
-          case VARIED_SCAN -> 5;
-          case VARIED_LOOKUP -> 20;
-        };
-    int classSampleCount = Math.ceilDiv(options.sampleCount, part.count * divisor);
-    double dueCount =
-        classSampleCount
-            * (startMillis - schedule.measureStartMillis())
-            / 1000.0
-            / schedule.getMeasuredSeconds();
-    return schedule.isMeasured(startMillis)
-        && getSampleCount(queryClass).getAndUpdate(count -> count < dueCount ? count + 1 : count)
-            < dueCount;
-  }
-
-  /**
-   * Stores an answer with the offsets of its snapshot. An empty answer names no snapshot, so it
-   * must be empty on the starting rows too.
-   */
-  private boolean keepSample(SqlClient client, WorkloadQuery query, List<List<String>> rows) {
-    if (rows.isEmpty()) {
-      return samples.add(
-          new Sample(query, -1, Collections.nCopies(dataset.partitionCount(), 0L), rows));
-    }
-    long snapshotId = Long.parseLong(rows.getFirst().getLast());
-    try {
-      long[] offsets = IngestLoad.fetchNextOffsets(client, dataset, snapshotId);
-      return samples.add(
-          new Sample(
-              query,
-              snapshotId,
-              Arrays.stream(offsets).boxed().toList(),
-              rows.stream().map(row -> row.subList(0, row.size() - 1)).toList()));
-    } catch (SQLException exception) {
-      errors.recordError("sample", exception.getMessage());
-      client.disconnect();
-      return false;
-    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.loglake.bench.load;
 
+import java.util.List;
+
 /**
  * The phases of a run in wall-clock epoch milliseconds, and the clock of its records. That clock
  * continues from the last produced record, so the table has no gap in time however long the
@@ -7,6 +9,8 @@ package io.loglake.bench.load;
  *
  * @param variedStartMillis when the varied clients start; {@code endMillis} if there are none
  * @param startArrivalMillis the arrival time of the records that are due at {@code startMillis}
+ * @param scansPerSecond the mean rate of open-loop scans, or 0
+ * @param events the consecutive disturbances with which the measured time ends
  */
 public record Schedule(
     long startMillis,
@@ -15,22 +19,61 @@ public record Schedule(
     long endMillis,
     long deadlineMillis,
     long startArrivalMillis,
-    double ingestFactor) {
+    double ingestFactor,
+    double scansPerSecond,
+    List<Event> events) {
+  /** The time of one disturbance. */
+  public record Event(String name, long startMillis, long endMillis) {}
+
   public static Schedule create(long startMillis, long startArrivalMillis, LoadOptions options) {
     long measureStartMillis = startMillis + options.warmup.toMillis();
     long endMillis = measureStartMillis + options.duration.toMillis();
-    long variedStartMillis =
-        options.variedDelay == null
-            ? startMillis
-            : measureStartMillis + options.variedDelay.toMillis();
     return new Schedule(
         startMillis,
         measureStartMillis,
-        options.variedClientCount == 0 ? endMillis : variedStartMillis,
+        endMillis,
         endMillis,
         endMillis + options.grace.toMillis(),
         startArrivalMillis,
-        options.ingestFactor);
+        options.ingestFactor,
+        0,
+        List.of());
+  }
+
+  public Schedule withVariedStart(long millis) {
+    return new Schedule(
+        startMillis,
+        measureStartMillis,
+        millis,
+        endMillis,
+        deadlineMillis,
+        startArrivalMillis,
+        ingestFactor,
+        scansPerSecond,
+        events);
+  }
+
+  /**
+   * Returns a schedule whose measured time ends with {@code newEvents} instead of {@link #events}.
+   */
+  public Schedule withOpenLoop(double newScansPerSecond, List<Event> newEvents) {
+    long newEndMillis =
+        newEvents.isEmpty() ? getNormalEndMillis() : newEvents.getLast().endMillis();
+    return new Schedule(
+        startMillis,
+        measureStartMillis,
+        variedStartMillis,
+        newEndMillis,
+        newEndMillis + deadlineMillis - endMillis,
+        startArrivalMillis,
+        ingestFactor,
+        newScansPerSecond,
+        newEvents);
+  }
+
+  /** Returns the end of the measured time before the events. */
+  public long getNormalEndMillis() {
+    return events.isEmpty() ? endMillis : events.getFirst().startMillis();
   }
 
   long getArrivalMillis(long wallMillis) {

@@ -19,11 +19,13 @@ final class FunnelOracle implements QueryOracle {
   private final SnapshotFilter filter;
   private final PartialAnswer answer;
   private final int[] stepTypes;
+  private final long originMillis;
+  private final int maxListSize;
 
   /** The groups in which the current user has a row. */
   private final IntArrayList groups = new IntArrayList();
 
-  /** By position in {@link #groups} and step, the times relative to the start of the range. */
+  /** By position in {@link #groups} and step, the times relative to {@link #originMillis}. */
   private final List<TimeSet[]> timesByGroup = new ArrayList<>();
 
   FunnelOracle(Funnel query, SnapshotFilter filter, PartialAnswer answer) {
@@ -31,11 +33,18 @@ final class FunnelOracle implements QueryOracle {
     this.filter = filter;
     this.answer = answer;
     stepTypes = query.steps().stream().mapToInt(Integer::intValue).toArray();
+    long spanMillis = filter.getEndMillis() - query.range().startMillis();
+    // A range of over 24 days needs negative times too, which a bit set cannot hold.
+    originMillis = query.range().startMillis() + Math.max(0, spanMillis - Integer.MAX_VALUE);
+    maxListSize =
+        spanMillis > Integer.MAX_VALUE
+            ? Integer.MAX_VALUE
+            : (int) Math.max(0, spanMillis / Integer.SIZE);
   }
 
   @Override
   public void addSession(SessionEvents events, int candidateCount) {
-    long startMillis = query.range().startMillis();
+
     TimeSet[] timesByStep = null;
     for (int step = 0; step < stepTypes.length; step++) {
       int[] stepEvents = events.getEventsOfType(stepTypes[step]);
@@ -45,7 +54,7 @@ final class FunnelOracle implements QueryOracle {
         int event = stepEvents[index];
         if (event < candidateCount && filter.isRow(events, event)) {
           timesByStep = timesByStep == null ? getGroupTimes(events) : timesByStep;
-          timesByStep[step].addTime(Math.toIntExact(events.getTimeMillis(event) - startMillis));
+          timesByStep[step].addTime(Math.toIntExact(events.getTimeMillis(event) - originMillis));
         }
       }
     }
@@ -61,7 +70,9 @@ final class FunnelOracle implements QueryOracle {
     }
     if (position == timesByGroup.size()) {
       timesByGroup.add(
-          Stream.generate(TimeSet::new).limit(stepTypes.length).toArray(TimeSet[]::new));
+          Stream.generate(() -> new TimeSet(maxListSize))
+              .limit(stepTypes.length)
+              .toArray(TimeSet[]::new));
     }
     return timesByGroup.get(position);
   }
@@ -92,7 +103,7 @@ final class FunnelOracle implements QueryOracle {
           positions[level]++;
         }
         int next = positions[level];
-        if (next == times.length || times[next] - startTime > windowMillis) {
+        if (next == times.length || (long) times[next] - startTime > windowMillis) {
           break;
         }
         time = times[next];
@@ -108,19 +119,23 @@ final class FunnelOracle implements QueryOracle {
   }
 
   /**
-   * A list that becomes a bit set when it grows large: a bot has a billion rows but only millions
+   * A list that becomes a bit set when that is smaller: a bot has a billion rows but only millions
    * of distinct times.
    */
   private static final class TimeSet {
-    private static final int MAX_LIST_SIZE = 100_000;
+    private final int maxListSize;
 
     private final IntArrayList list = new IntArrayList();
     private final BitSet bits = new BitSet(0);
     private boolean isSorted = true;
     private int lastTime;
 
+    TimeSet(int maxListSize) {
+      this.maxListSize = maxListSize;
+    }
+
     void addTime(int time) {
-      if (list.size() < MAX_LIST_SIZE) {
+      if (list.size() < maxListSize) {
         isSorted &= time >= lastTime;
         lastTime = time;
         list.add(time);

@@ -14,9 +14,11 @@ import java.util.TreeMap;
 /** Computes lookups. A group's counter is the number of records of one event type. */
 final class LookupOracle implements QueryOracle {
   private final Lookup query;
+  private final SnapshotFilter filter;
   private final PartialAnswer answer;
 
-  LookupOracle(Lookup query, PartialAnswer answer) {
+  LookupOracle(Lookup query, SnapshotFilter filter, PartialAnswer answer) {
+    this.filter = filter;
     this.query = query;
     this.answer = answer;
   }
@@ -30,7 +32,10 @@ final class LookupOracle implements QueryOracle {
   public void addSession(SessionEvents events, int candidateCount) {
     events.forEachEvent(
         candidateCount,
-        (event, _) -> {
+        (event, index) -> {
+          if (!filter.isRow(events, index)) {
+            return;
+          }
           if (query.isCountByType()) {
             answer.getCounts(event.getEventTypeIndex(), 1)[0]++;
           } else {

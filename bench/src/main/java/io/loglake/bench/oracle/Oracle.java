@@ -44,6 +44,15 @@ public final class Oracle {
 
   private Oracle() {}
 
+  /** Returns whether the memory for the answer to {@code query} is small enough. */
+  public static boolean canVerify(Dataset dataset, WorkloadQuery query) {
+    return switch (query) {
+      case WorkloadQuery.Varied varied -> VariedOracle.canVerify(dataset, varied);
+      case WorkloadQuery.Analysis analysis -> AnalysisOracle.canVerify(analysis);
+      case Lookup _, Campaign _, Funnel _ -> true;
+    };
+  }
+
   /**
    * Returns this part's contribution to each sample.
    *
@@ -87,9 +96,7 @@ public final class Oracle {
     EventGenerator generator = dataset.generator();
     long endIndex = generator.findSessionIndex(endMillis + 1);
     ToLongFunction<Integer> getFirstIndex =
-        index ->
-            SnapshotFilter.findFirstSessionIndex(
-                dataset, OracleTask.getRange(samples.get(index).query()));
+        index -> SnapshotFilter.findFirstSessionIndex(dataset, samples.get(index).query().range());
     List<Integer> indexes =
         IntStream.range(0, samples.size())
             .filter(index -> !(samples.get(index).query() instanceof WorkloadQuery.Varied))
@@ -160,6 +167,7 @@ public final class Oracle {
       case Lookup lookup -> LookupOracle.formatRows(lookup, answer);
       case Campaign campaign -> CampaignOracle.formatRows(campaign, answer);
       case Funnel funnel -> FunnelOracle.formatRows(funnel, answer);
+      case WorkloadQuery.Analysis analysis -> AnalysisOracle.formatRows(analysis.query(), answer);
       case WorkloadQuery.Varied _ -> answer.records();
     };
   }

@@ -6,7 +6,6 @@ import io.loglake.bench.query.WorkloadQuery;
 import io.loglake.bench.query.WorkloadQuery.Campaign;
 import io.loglake.bench.query.WorkloadQuery.Funnel;
 import io.loglake.bench.query.WorkloadQuery.Lookup;
-import io.loglake.bench.query.WorkloadQuery.Range;
 import io.loglake.workload.Session;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -39,15 +38,6 @@ final class OracleTask {
     events = new SessionEvents(dataset);
   }
 
-  static Range getRange(WorkloadQuery query) {
-    return switch (query) {
-      case Lookup _ -> new Range(0, Range.OPEN, 0);
-      case Campaign campaign -> campaign.range();
-      case Funnel funnel -> funnel.range();
-      case WorkloadQuery.Varied varied -> varied.range();
-    };
-  }
-
   /** Returns the answer that {@link #addUsers} will fill. */
   PartialAnswer addQuery(WorkloadQuery query, SnapshotCuts.Cut snapshot) {
     PartialAnswer answer = PartialAnswer.createEmpty();
@@ -55,9 +45,9 @@ final class OracleTask {
         new SnapshotFilter(
             dataset,
             snapshot,
-            getRange(query),
+            query.range(),
             switch (query) {
-              case Lookup _, WorkloadQuery.Varied _ -> null;
+              case Lookup _, WorkloadQuery.Varied _, WorkloadQuery.Analysis _ -> null;
               case Campaign campaign -> campaign.condition();
               case Funnel funnel -> funnel.condition();
             });
@@ -65,9 +55,11 @@ final class OracleTask {
         new Evaluation(
             filter,
             switch (query) {
-              case Lookup lookup -> new LookupOracle(lookup, answer);
+              case Lookup lookup -> new LookupOracle(lookup, filter, answer);
               case Campaign campaign -> new CampaignOracle(campaign, filter, answer);
               case Funnel funnel -> new FunnelOracle(funnel, filter, answer);
+              case WorkloadQuery.Analysis analysis ->
+                  new AnalysisOracle(analysis.query(), filter, answer);
               case WorkloadQuery.Varied _ ->
                   throw new IllegalArgumentException("Expected a reference query: " + query);
             }));

@@ -9,4 +9,8 @@ import java.util.List;
  * @param nextOffsets by Kafka partition
  */
 public record Sample(
-    WorkloadQuery query, long snapshotId, List<Long> nextOffsets, List<List<String>> rows) {}
+    WorkloadQuery query,
+    long snapshotId,
+    List<Long> nextOffsets,
+    MissingRows missingRows,
+    List<List<String>> rows) {}

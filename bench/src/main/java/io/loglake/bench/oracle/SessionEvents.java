@@ -79,6 +79,10 @@ final class SessionEvents {
     return times[event];
   }
 
+  long getArrivalMillis(int event) {
+    return dataset.getArrivalMillis(orders[event]);
+  }
+
   long getAmountCents(int event) {
     return amounts[event];
   }

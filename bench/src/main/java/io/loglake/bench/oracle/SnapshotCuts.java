@@ -1,5 +1,6 @@
 package io.loglake.bench.oracle;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import io.loglake.bench.query.Dataset;
 import io.loglake.core.ErrorCode;
@@ -39,7 +40,8 @@ final class SnapshotCuts {
    * @param lastArrivalMillis no record arrived later
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Cut(long[] lastOrders, long minLastOrder, long lastArrivalMillis) {}
+  record Cut(
+      long[] lastOrders, long minLastOrder, long lastArrivalMillis, MissingRows missingRows) {}
 
   private interface EventConsumer {
     void accept(Session event, int cell);
@@ -61,10 +63,15 @@ final class SnapshotCuts {
   }
 
   List<Cut> findCuts(List<Sample> samples) {
-    return findLastOrders(samples).stream()
-        .map(
-            orders ->
-                new Cut(orders, Longs.min(orders), dataset.getArrivalMillis(Longs.max(orders))))
+    return Streams.zip(
+            samples.stream(),
+            findLastOrders(samples).stream(),
+            (sample, orders) ->
+                new Cut(
+                    orders,
+                    Longs.min(orders),
+                    dataset.getArrivalMillis(Longs.max(orders)),
+                    sample.missingRows()))
         .toList();
   }
 

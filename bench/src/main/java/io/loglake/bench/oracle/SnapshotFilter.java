@@ -40,6 +40,11 @@ final class SnapshotFilter {
             Math.max(range.startMillis(), dataset.getStartMillis()) - Session.MAX_DURATION_MILLIS);
   }
 
+  /** Returns a time after those of all selected rows. */
+  long getEndMillis() {
+    return Math.min(endMillis, snapshot.lastArrivalMillis() + 1);
+  }
+
   long getFirstSessionIndex() {
     return firstSessionIndex;
   }
@@ -58,6 +63,7 @@ final class SnapshotFilter {
     long timeMillis = events.getTimeMillis(event);
     return timeMillis >= startMillis
         && timeMillis < endMillis
+        && !snapshot.missingRows().containsRow(timeMillis, events.getArrivalMillis(event))
         && (eventAttribute == null || isAccepted(events.getValues(eventAttribute)[event]));
   }
 

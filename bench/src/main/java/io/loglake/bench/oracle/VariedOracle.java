@@ -20,8 +20,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the whole answer of a varied query on one thread, with its groups in memory. */
-public final class VariedOracle {
+final class VariedOracle {
   private static final long MAX_ROW_COUNT = 30_000_000;
+
+  /** A week of a history of 300 million rows, or two days of one of a billion. */
+  private static final long MAX_HISTORY_ROW_COUNT = 75_000_000;
 
   /** Twice the shortest range, which exceeds {@link #MAX_ROW_COUNT} in a large table. */
   private static final int MIN_TABLE_FRACTION = 100;
@@ -31,9 +34,10 @@ public final class VariedOracle {
   private VariedOracle() {}
 
   /** Returns whether the answer takes few enough generated rows for {@code query} to be sampled. */
-  public static boolean canVerify(Dataset dataset, WorkloadQuery.Varied query) {
+  static boolean canVerify(Dataset dataset, WorkloadQuery.Varied query) {
     long spanMillis = query.nowMillis() - query.range().startMillis();
-    return dataset.estimateRowCount(spanMillis) <= MAX_ROW_COUNT
+    return dataset.estimateRowCount(spanMillis)
+            <= (dataset.hasDailyCycle() ? MAX_HISTORY_ROW_COUNT : MAX_ROW_COUNT)
         || spanMillis <= dataset.historyMillis() / MIN_TABLE_FRACTION
         || findSessionCondition(query.buildSelect()).isPresent();
   }
@@ -56,8 +60,9 @@ public final class VariedOracle {
                         sessionFilter,
                         event -> {
                           long order = dataset.getProduceOrder(event);
-                          if (order <= snapshot.minLastOrder()
-                              || order <= snapshot.lastOrders()[dataset.getPartition(event)]) {
+                          if ((order <= snapshot.minLastOrder()
+                                  || order <= snapshot.lastOrders()[dataset.getPartition(event)])
+                              && !snapshot.missingRows().containsRow(event)) {
                             consumer.accept(new ReferenceCursor(event)::getValue);
                           }
                         }));

@@ -1,11 +1,12 @@
 package io.loglake.bench.peak;
 
 import io.loglake.bench.common.BenchmarkCluster;
-import io.loglake.bench.common.Benchmarks;
 import io.loglake.bench.common.Part;
+import io.loglake.bench.load.KillOption;
 import io.loglake.bench.load.LoadOptions;
 import io.loglake.bench.load.LoadResult;
 import io.loglake.bench.load.LoadRun;
+import io.loglake.bench.load.OracleStep;
 import io.loglake.bench.query.Dataset;
 import io.loglake.bench.table.Backfill;
 import io.loglake.bench.table.BackfillOptions;
@@ -16,7 +17,7 @@ import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.ClusterOptions;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,8 @@ import picocli.CommandLine.Option;
     subcommands = {
       PeakSteps.BackfillStep.class,
       OldFilesStep.class,
-      PeakSteps.LoadStep.class,
-      PeakSteps.OracleStep.class,
+      PeakSteps.PeakLoadStep.class,
+      OracleStep.class,
       PeakSteps.ReportStep.class
     })
 public final class PeakCommand implements Callable<Integer> {
@@ -44,7 +45,9 @@ public final class PeakCommand implements Callable<Integer> {
   @Mixin private TableOption table = new TableOption();
   @Mixin private DatasetOptions dataset = new DatasetOptions(DEFAULT_SCALE);
   @Mixin private BackfillOptions backfill = new BackfillOptions();
-  @Mixin private LoadOptions load = new LoadOptions();
+  @Mixin private LoadOptions load = new LoadOptions(Duration.ofMinutes(30));
+  @Mixin private PeakTraffic traffic = new PeakTraffic();
+  @Mixin private KillOption kill = new KillOption();
   @Mixin private ReportOptions report = new ReportOptions();
 
   @Option(
@@ -53,16 +56,10 @@ public final class PeakCommand implements Callable<Integer> {
       description = "Write the report and its plots to this directory.")
   private @Nullable Path outputDirectory;
 
-  @Option(
-      names = "--kill",
-      paramLabel = "NODE",
-      split = ",",
-      description = "Kill these nodes, such as query-2, a third into the measured time.")
-  private List<String> killedNodeIds = new ArrayList<>();
-
   @Override
   public Integer call() throws IOException {
     load.validate();
+    traffic.validate(load);
     Part part = new Part();
     Dataset requested = dataset.createDataset(table.getName(), System.currentTimeMillis());
     LoadResult result;
@@ -71,10 +68,12 @@ public final class PeakCommand implements Callable<Integer> {
                 ClusterOptions.DEFAULTS, requested.estimateRowCount(requested.historyMillis()));
         ClusterConnection connection = running.connect();
         BenchmarkTable benchmarkTable =
-            BenchmarkTable.create(connection, requested, backfill, part)) {
-      Benchmarks.requireValid(
-          running.getCluster().getNodeIds().containsAll(killedNodeIds),
-          "Expected --kill among " + running.getCluster().getNodeIds());
+            BenchmarkTable.create(
+                connection,
+                millis -> dataset.createDataset(table.getName(), millis),
+                backfill,
+                part)) {
+      kill.validate(running.getCluster());
       new Backfill(benchmarkTable, backfill, part).writeRows();
       // Returns the backfill's heap to the nodes, which share the machine.
       System.gc();
@@ -82,16 +81,14 @@ public final class PeakCommand implements Callable<Integer> {
           LoadRun.runLoad(
               benchmarkTable,
               load,
+              traffic,
               part,
               0,
-              schedule -> {
-                Benchmarks.sleepUntil(
-                    (2 * schedule.measureStartMillis() + schedule.endMillis()) / 3);
-                running.getCluster().killNodes(killedNodeIds);
-              });
+              (schedule, _) -> kill.killNodes(running.getCluster(), schedule));
     }
     report.publishReport(
-        PeakReport.create(List.of(result), List.of(PeakSteps.computeOracle(List.of(result), part))),
+        PeakReport.create(
+            List.of(result), List.of(OracleStep.computeOracle(List.of(result), part))),
         outputDirectory);
     return 0;
   }

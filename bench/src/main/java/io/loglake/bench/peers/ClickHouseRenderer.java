@@ -119,7 +119,7 @@ final class ClickHouseRenderer extends SqlRenderer {
   }
 
   @Override
-  protected String renderExpression(SqlExpression expression) {
+  public String renderExpression(SqlExpression expression) {
     return switch (expression) {
       case SqlExpression.Call call when call.operator() == SqlOperator.IS_NOT_NULL ->
           renderNotNull(call.operands().getFirst());

@@ -1,10 +1,12 @@
 package io.loglake.bench.peers;
 
 import com.google.common.collect.ImmutableList;
+import io.loglake.bench.common.Benchmarks;
 import io.loglake.bench.query.Attribute;
 import io.loglake.bench.query.WorkloadQuery;
 import io.loglake.bench.query.WorkloadQuery.Condition;
 import io.loglake.bench.query.WorkloadQuery.Funnel;
+import io.loglake.workload.analysis.AnalysisQuery;
 import io.loglake.workload.profile.ColumnRoles;
 import io.loglake.workload.profile.TableProfile;
 import io.loglake.workload.sql.SqlRenderer;
@@ -30,14 +32,19 @@ enum PeerSystem {
 
     @Override
     List<String> getLoadStatements(Path parquetDirectory, SortOrder order, ComparedTable table) {
+      String rows =
+          "SELECT * EXCLUDE (_source_partition, _source_offset, _arrival_time) REPLACE (%1$s::TIMESTAMP AS %1$s) FROM read_parquet('%2$s/*.parquet')"
+              .formatted(table.profile().getRoles().time().name(), parquetDirectory);
       return List.of(
-          "CREATE TABLE events AS SELECT * EXCLUDE (_source_partition, _source_offset, _arrival_time) REPLACE (%1$s::TIMESTAMP AS %1$s) FROM read_parquet('%2$s/*.parquet') ORDER BY %3$s, %4$s"
-              .formatted(
-                  table.profile().getRoles().time().name(),
-                  parquetDirectory,
-                  order.expandTemplate(
-                      "floor((greatest(epoch_ms({time}), {start}) - {start}) / {length})", table),
-                  order.getColumns(table)),
+          order == SortOrder.PARQUET
+              ? "CREATE VIEW events AS " + rows
+              : "CREATE TABLE events AS %s ORDER BY %s, %s"
+                  .formatted(
+                      rows,
+                      order.expandTemplate(
+                          "floor((greatest(epoch_ms({time}), {start}) - {start}) / {length})",
+                          table),
+                      order.getColumns(table)),
           "CREATE TABLE events_markets AS FROM (VALUES %s) AS markets (%s)"
               .formatted(
                   createRenderer().renderRows(TableProfile.MARKETS),
@@ -48,6 +55,11 @@ enum PeerSystem {
     @Override
     SqlRenderer createRenderer() {
       return new DuckDbRenderer();
+    }
+
+    @Override
+    String renderAnalysis(AnalysisQuery query, ColumnRoles roles) {
+      return query.toSql(roles, ComparedTable.NAME, "");
     }
 
     @Override
@@ -81,6 +93,8 @@ enum PeerSystem {
 
     @Override
     List<String> getLoadStatements(Path parquetDirectory, SortOrder order, ComparedTable table) {
+      Benchmarks.requireValid(
+          order != SortOrder.PARQUET, "Expected --peers duckdb with --sort-orders parquet");
       return List.of(
           "CREATE TABLE events (%s) ENGINE = MergeTree PARTITION BY %s ORDER BY (%s) SETTINGS old_parts_lifetime = 0"
               .formatted(
@@ -103,6 +117,12 @@ enum PeerSystem {
     @Override
     SqlRenderer createRenderer() {
       return new ClickHouseRenderer();
+    }
+
+    @Override
+    String renderAnalysis(AnalysisQuery query, ColumnRoles roles) {
+      return query.expandTemplate(
+          ClickHouseAnalysis.getTemplate(query.kind()), roles, createRenderer());
     }
 
     @Override
@@ -131,6 +151,8 @@ enum PeerSystem {
    * few rows.
    */
   enum SortOrder {
+    /** No table of the peer's own: it reads LogLake's Parquet files. */
+    PARQUET(1, ""),
     USER(1, "{user}, {time}"),
     WINDOW_USER(16, "{user}, {time}"),
     WINDOW_TYPE_USER(16, "{type}, {user}, {time}"),
@@ -197,6 +219,8 @@ enum PeerSystem {
 
   /** Returns the renderer of varied queries. */
   abstract SqlRenderer createRenderer();
+
+  abstract String renderAnalysis(AnalysisQuery query, ColumnRoles roles);
 
   /** Translates a statement of a {@link ReferenceShape}. */
   abstract String translateQuery(String sql, @Nullable WorkloadQuery structure);

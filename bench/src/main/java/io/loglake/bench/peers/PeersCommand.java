@@ -14,14 +14,13 @@ import io.loglake.bench.query.Answers;
 import io.loglake.bench.table.BackfillOptions;
 import io.loglake.bench.table.DatasetOptions;
 import io.loglake.core.ErrorCode;
-import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.table.DataFile;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.LocalCluster;
+import io.loglake.workload.analysis.AnalysisKind;
 import io.loglake.workload.profile.TableProfile;
 import io.loglake.workload.varied.ShapeSet;
 import java.io.IOException;
@@ -34,6 +33,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -55,19 +55,18 @@ import picocli.CommandLine.Option;
         "Compare queries per core-second with DuckDB and ClickHouse, and compare the answers. Needs Node.js and npm.")
 public final class PeersCommand implements Callable<Integer> {
   private static final int DEFAULT_CORE_COUNT = 8;
-  private static final Pattern CACHE_GAUGE =
-      Pattern.compile("loglake_cache_(?!\\w*capacity)(\\w+)_bytes(\\{.*)?");
 
   /** The values of {@code --queries}. */
   enum QuerySet {
     REFERENCE,
+    ANALYSIS,
     TUNING,
     COMBINED,
     HELD_OUT;
 
     @Override
     public String toString() {
-      return this == REFERENCE ? "reference" : ShapeSet.valueOf(name()).toString();
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
   }
 
@@ -102,8 +101,9 @@ public final class PeersCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "SET",
       description =
-          "Of ${COMPLETION-CANDIDATES}. The last three are the varied class; the first runs only on the reference profile. Default: reference,tuning.")
-  private List<QuerySet> querySets = List.of(QuerySet.REFERENCE, QuerySet.TUNING);
+          "Of ${COMPLETION-CANDIDATES}. The last three are the varied class; the first runs only on the reference profile. Default: reference,tuning,analysis.")
+  private List<QuerySet> querySets =
+      List.of(QuerySet.REFERENCE, QuerySet.TUNING, QuerySet.ANALYSIS);
 
   @Option(
       names = "--shapes",
@@ -229,7 +229,10 @@ public final class PeersCommand implements Callable<Integer> {
   private List<Shape> selectShapes(ComparedTable table) {
     List<Shape> shapes = new ArrayList<>();
     for (QuerySet set : new LinkedHashSet<>(querySets)) {
-      if (set != QuerySet.REFERENCE) {
+      if (set == QuerySet.ANALYSIS) {
+        Arrays.stream(AnalysisKind.values())
+            .forEach(kind -> shapes.add(Shape.createAnalysis(kind, table)));
+      } else if (set != QuerySet.REFERENCE) {
         ShapeSet varied = ShapeSet.valueOf(set.name());
         varied
             .listShapes(profile)
@@ -374,16 +377,11 @@ public final class PeersCommand implements Callable<Integer> {
       ClusterConnection connection, long rowCount) {
     Map<String, Double> bytesPerRow = new TreeMap<>();
     try (NodeCounters counters = new NodeCounters(connection.getSettings())) {
-      for (NodeInfo node : connection.getCatalog().getNodes()) {
-        Futures.await(counters.fetchSeries(node, CACHE_GAUGE))
-            .forEach(
-                (series, bytes) ->
-                    bytesPerRow.merge(
-                        CACHE_GAUGE.matcher(series).replaceAll("$1"),
-                        bytes / rowCount,
-                        Double::sum));
-      }
+      counters
+          .fetchCacheBytes(connection.getCatalog().getNodes())
+          .forEach((gauge, bytes) -> bytesPerRow.put(gauge, bytes / rowCount));
     }
+    bytesPerRow.keySet().removeIf(gauge -> gauge.endsWith("capacity") || gauge.endsWith("limit"));
     return bytesPerRow;
   }
 

@@ -174,6 +174,7 @@ record PeersReport(
         new MarkdownTable(
             "Class",
             "Geometric mean speedup",
+            "Over each peer",
             "Floor, goal",
             "Least speedup",
             "Cold over warm peer");
@@ -185,10 +186,12 @@ record PeersReport(
                     group,
                     formatRatio(
                         computeGeometricMean(members, shape -> shape.computeSpeedup(peerIndexes))),
+                    formatSpeedups(members, peerIndexes),
                     switch (members.getFirst().shapeClass()) {
                       case FUNNEL -> "10x, 25x";
                       case CAMPAIGN -> "5x, 15x";
                       case LOOKUP -> "2x, 5x";
+                      case ANALYSIS -> "4x, 10x over duckdb";
                       case null -> "0.5x";
                     },
                     formatRatio(
@@ -200,6 +203,18 @@ record PeersReport(
                         computeGeometricMean(
                             members, shape -> shape.computeColdCostRatio(peerIndexes)))));
     return table;
+  }
+
+  private String formatSpeedups(List<ShapeResult> members, List<Integer> peerIndexes) {
+    return peerIndexes.stream()
+        .map(
+            index ->
+                listPeers().get(index).peer()
+                    + " "
+                    + formatRatio(
+                        computeGeometricMean(
+                            members, shape -> shape.computeSpeedup(List.of(index)))))
+        .collect(Collectors.joining(", "));
   }
 
   private static double computeGeometricMean(

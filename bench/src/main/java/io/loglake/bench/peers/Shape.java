@@ -1,5 +1,8 @@
 package io.loglake.bench.peers;
 
+import io.loglake.workload.analysis.AnalysisKind;
+import io.loglake.workload.analysis.AnalysisQuery;
+import io.loglake.workload.profile.ColumnRoles;
 import io.loglake.workload.sql.SqlRenderer;
 import io.loglake.workload.varied.QueryScope;
 import io.loglake.workload.varied.ShapeSet;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A kind of query that is compared.
  *
  * @param group the shapes of one group share a geometric mean
- * @param shapeClass null for the shapes outside the three classes
+ * @param shapeClass null for the shapes outside all classes
  * @param querySource returns an endless sequence of queries that depends only on a seed
  */
 record Shape(
@@ -52,21 +55,38 @@ record Shape(
         set + " " + shape.getShapeClass().name().toLowerCase(Locale.ROOT),
         shape.getShapeClass(),
         isLookup ? VARIED_LOOKUP_COUNT : VARIED_SCAN_COUNT,
-        seed -> {
-          SplittableRandom random = new SplittableRandom(31 * seed + shape.name().hashCode());
-          return IntStream.iterate(0, index -> (index + 1) % VARIED_SCAN_COUNT)
-              .mapToObj(
-                  index ->
-                      shape.drawQuery(
-                          table.profile().getRoles(),
-                          table.rows(),
-                          drawScope(table, random, isLookup ? 0 : index)))
-              .map(
-                  select ->
-                      new Query(
-                          new SqlRenderer(ComparedTable.NAME).renderStatement(select, ""),
-                          peer -> peer.createRenderer().renderStatement(select, "")));
-        });
+        seed ->
+            drawScopes(table, shape.name(), seed, isLookup)
+                .map(scope -> shape.drawQuery(table.profile().getRoles(), table.rows(), scope))
+                .map(
+                    select ->
+                        new Query(
+                            new SqlRenderer(ComparedTable.NAME).renderStatement(select, ""),
+                            peer -> peer.createRenderer().renderStatement(select, ""))));
+  }
+
+  static Shape createAnalysis(AnalysisKind kind, ComparedTable table) {
+    ColumnRoles roles = table.profile().getRoles();
+    return new Shape(
+        kind.getShapeName(),
+        "analysis",
+        ShapeClass.ANALYSIS,
+        VARIED_SCAN_COUNT,
+        seed ->
+            drawScopes(table, kind.getShapeName(), seed, false)
+                .map(scope -> AnalysisQuery.draw(kind, roles, scope))
+                .map(
+                    query ->
+                        new Query(
+                            query.toSql(roles, ComparedTable.NAME, ""),
+                            peer -> peer.renderAnalysis(query, roles))));
+  }
+
+  private static Stream<QueryScope> drawScopes(
+      ComparedTable table, String shapeName, long seed, boolean isLookup) {
+    SplittableRandom random = new SplittableRandom(31 * seed + shapeName.hashCode());
+    return IntStream.iterate(0, index -> (index + 1) % VARIED_SCAN_COUNT)
+        .mapToObj(index -> drawScope(table, random, isLookup ? 0 : index));
   }
 
   /** One range of each cycle ends in the past. */

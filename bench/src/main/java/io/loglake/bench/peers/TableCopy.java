@@ -1,10 +1,8 @@
 package io.loglake.bench.peers;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.loglake.bench.common.ProfileTables;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.Futures;
-import io.loglake.core.Json;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableDefinition;
@@ -31,9 +29,7 @@ final class TableCopy implements AutoCloseable {
     for (DataFile file : ProfileTables.listFiles(cluster, ComparedTable.NAME)) {
       String path = catalog.allocateFilePath(table.tableId());
       Futures.await(store.writeObject(path, Futures.await(store.readObject(file.path()))));
-      files.add(
-          Json.MAPPER.convertValue(
-              Json.MAPPER.<ObjectNode>valueToTree(file).put("path", path), DataFile.class));
+      files.add(file.withPath(path));
     }
     ProfileTables.commitFirstFiles(cluster, table, files);
   }

@@ -1,8 +1,11 @@
 package io.loglake.bench.query;
 
+import io.loglake.workload.DailyCycle;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.Session;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * #getProduceOrder}. So source offsets determine the rows of a snapshot.
  *
  * @param isKeyed whether the Kafka key is {@code user_id}
+ * @param hasMissingDay whether the starting rows lack one day, which a run adds later
  */
 public record Dataset(
     String table,
@@ -19,12 +23,39 @@ public record Dataset(
     long historyMillis,
     long liveStartMillis,
     int partitionCount,
-    boolean isKeyed) {
+    boolean isKeyed,
+    boolean hasMissingDay) {
   public static final double FULL_SCALE_RECORDS_PER_SECOND = 2_000_000;
+
+  /** Ten billion rows in 30 days. */
+  public static final double FULL_SCALE_HISTORY_RECORDS_PER_SECOND =
+      1e10 / Duration.ofDays(30).toSeconds();
+
   private static final int SESSION_INDEX_BITS = 25;
 
-  public Dataset withLiveStart(long millis) {
-    return new Dataset(table, generator, historyMillis, millis, partitionCount, isKeyed);
+  public Dataset(
+      String table,
+      EventGenerator generator,
+      long historyMillis,
+      long liveStartMillis,
+      int partitionCount,
+      boolean isKeyed) {
+    this(table, generator, historyMillis, liveStartMillis, partitionCount, isKeyed, false);
+  }
+
+  /** Returns whether this is a table of the history benchmark. */
+  public boolean hasDailyCycle() {
+    return generator.cycle() != null;
+  }
+
+  /** Returns the {@code retention} of a table with a daily cycle. */
+  public Duration getRetention() {
+    return Duration.ofMillis(historyMillis).truncatedTo(ChronoUnit.DAYS);
+  }
+
+  public double getLiveRecordsPerSecond() {
+    return generator.recordsPerSecond()
+        * (generator.cycle() instanceof DailyCycle cycle ? cycle.peakRateFactor() : 1);
   }
 
   public long getStartMillis() {
@@ -32,7 +63,8 @@ public record Dataset(
   }
 
   public double getScale() {
-    return generator.recordsPerSecond() / FULL_SCALE_RECORDS_PER_SECOND;
+    return generator.recordsPerSecond()
+        / (hasDailyCycle() ? FULL_SCALE_HISTORY_RECORDS_PER_SECOND : FULL_SCALE_RECORDS_PER_SECOND);
   }
 
   public long estimateRowCount(long durationMillis) {

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
@@ -63,9 +65,9 @@ public final class QueryGenerator {
                       nowMillis, session -> !session.isBot() && session.getUserId() != Session.NULL)
                   .getUserId(),
               random.nextBoolean());
-      case CAMPAIGN -> drawCampaign(nowMillis);
-      case FUNNEL -> drawFunnel(nowMillis);
-      case VARIED_SCAN, VARIED_LOOKUP ->
+      case CAMPAIGN -> drawCampaign(drawRange(nowMillis), nowMillis);
+      case FUNNEL -> drawFunnel(() -> drawRange(nowMillis), nowMillis);
+      default ->
           throw new IllegalArgumentException(
               "Expected a reference class: queryClass=" + queryClass);
     };
@@ -84,8 +86,36 @@ public final class QueryGenerator {
         dataset.generator(), set, shapeIndex, random.nextLong(), range, nowMillis);
   }
 
-  private Campaign drawCampaign(long nowMillis) {
-    Range range = drawRange(nowMillis);
+  /**
+   * Draws a campaign, three times in five, or a funnel. The literals do not depend on {@code
+   * range}.
+   */
+  public WorkloadQuery drawReferenceScan(Range range, long nowMillis) {
+    return random.nextInt(5) < 3
+        ? drawCampaign(range, nowMillis)
+        : drawFunnel(() -> range, nowMillis);
+  }
+
+  /** Draws a scan of those shapes of {@code sets} whose names satisfy {@code isEligible}. */
+  public WorkloadQuery drawVariedScan(
+      List<ShapeSet> sets, Predicate<String> isEligible, Range range, long nowMillis) {
+    ShapeSet set = drawElement(sets);
+    List<VariedShape> shapes = set.listShapes(TableProfile.REFERENCE);
+    VariedShape shape =
+        drawElement(
+            shapes.stream()
+                .filter(candidate -> candidate.getShapeClass() != VariedShape.ShapeClass.LOOKUP)
+                .filter(candidate -> isEligible.test(candidate.name()))
+                .toList());
+    return new WorkloadQuery.Varied(
+        dataset.generator(), set, shapes.indexOf(shape), random.nextLong(), range, nowMillis);
+  }
+
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  private Campaign drawCampaign(Range range, long nowMillis) {
     double shape = random.nextDouble();
     if (shape < 0.15) {
       return new Campaign(
@@ -101,7 +131,7 @@ public final class QueryGenerator {
     return new Campaign(range, condition, drawElement(CAMPAIGN_GROUPS), null);
   }
 
-  private Funnel drawFunnel(long nowMillis) {
+  private Funnel drawFunnel(Supplier<Range> drawRange, long nowMillis) {
     List<Integer> steps =
         random
             .ints(0, FUNNEL_STEPS.size())
@@ -111,7 +141,7 @@ public final class QueryGenerator {
             .mapToObj(FUNNEL_STEPS::get)
             .toList();
     return new Funnel(
-        drawRange(nowMillis),
+        drawRange.get(),
         steps,
         drawElement(WINDOW_MINUTES),
         random.nextBoolean() ? drawCondition(drawElement(FUNNEL_CONDITIONS), 1, nowMillis) : null,
@@ -119,8 +149,15 @@ public final class QueryGenerator {
   }
 
   private Range drawRange(long nowMillis) {
-    long durationMillis =
-        Math.max(1, (long) (dataset.historyMillis() / Math.pow(RANGE_RATIO, random.nextDouble())));
+    return drawRange(dataset.historyMillis(), RANGE_RATIO, nowMillis);
+  }
+
+  /**
+   * Draws a range whose length is log-uniform from {@code maxMillis / ratio} to {@code maxMillis}.
+   * Four in five end now.
+   */
+  public Range drawRange(long maxMillis, double ratio, long nowMillis) {
+    long durationMillis = Math.max(1, (long) (maxMillis / Math.pow(ratio, random.nextDouble())));
     long rowCount = dataset.estimateRowCount(durationMillis);
     if (random.nextInt(5) > 0) {
       return new Range(nowMillis - durationMillis, Range.OPEN, rowCount);

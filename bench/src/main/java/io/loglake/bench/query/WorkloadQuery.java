@@ -2,6 +2,7 @@ package io.loglake.bench.query;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.loglake.workload.EventGenerator;
+import io.loglake.workload.analysis.AnalysisQuery;
 import io.loglake.workload.profile.RowGenerator;
 import io.loglake.workload.profile.TableProfile;
 import io.loglake.workload.sql.Select;
@@ -29,7 +30,10 @@ public sealed interface WorkloadQuery {
     CAMPAIGN,
     FUNNEL,
     VARIED_SCAN,
-    VARIED_LOOKUP;
+    VARIED_LOOKUP,
+    DASHBOARD,
+    AD_HOC,
+    LONG_SCAN;
 
     public boolean isReferenceScan() {
       return this == CAMPAIGN || this == FUNNEL;
@@ -45,6 +49,8 @@ public sealed interface WorkloadQuery {
 
   QueryClass getQueryClass();
 
+  Range range();
+
   /**
    * Returns the statement; {@code extraColumns} is empty, or text such as {@code ", 1"} that ends
    * the select list.
@@ -54,16 +60,22 @@ public sealed interface WorkloadQuery {
   /**
    * Event times from {@code startMillis} up to {@code endMillis}, which is {@link #OPEN} for a
    * range that ends now.
+   *
+   * @param startSql an expression of {@code now()} that stands for {@code startMillis}, or null
    */
-  record Range(long startMillis, long endMillis, long rowCount) {
+  record Range(long startMillis, long endMillis, long rowCount, @Nullable String startSql) {
     public static final long OPEN = Long.MAX_VALUE;
     private static final DateTimeFormatter FORMAT =
         DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSS", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 
+    public Range(long startMillis, long endMillis, long rowCount) {
+      this(startMillis, endMillis, rowCount, null);
+    }
+
     public String toSql() {
       return "event_time >= "
-          + formatTimestamp(startMillis)
+          + (startSql == null ? formatTimestamp(startMillis) : startSql)
           + (endMillis == OPEN ? "" : " AND event_time < " + formatTimestamp(endMillis));
     }
 
@@ -128,9 +140,27 @@ public sealed interface WorkloadQuery {
     }
   }
 
+  /** A query of the analysis class, which runs only among the long scans. */
+  record Analysis(AnalysisQuery query, Range range) implements WorkloadQuery {
+    @Override
+    public QueryClass getQueryClass() {
+      return QueryClass.LONG_SCAN;
+    }
+
+    @Override
+    public String toSql(String table, String extraColumns) {
+      return query.toSql(TableProfile.REFERENCE.getRoles(), table, extraColumns);
+    }
+  }
+
   /** A user's latest records, or that user's counts by event type. */
   record Lookup(long userId, boolean isCountByType) implements WorkloadQuery {
     public static final int RECORD_LIMIT = 100;
+
+    @Override
+    public Range range() {
+      return new Range(0, Range.OPEN, 0);
+    }
 
     @Override
     public QueryClass getQueryClass() {

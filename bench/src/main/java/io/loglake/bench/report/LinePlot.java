@@ -7,9 +7,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 
-/** An SVG plot of up to four series over seconds. An infinite value is a cross at the top edge. */
+/** An SVG plot of up to six series over seconds. An infinite value is a cross at the top edge. */
 final class LinePlot<T> {
-  private static final List<String> COLORS = List.of("#0072b2", "#d55e00", "#56b4e9", "#e69f00");
+  private static final List<String> COLORS =
+      List.of("#0072b2", "#d55e00", "#56b4e9", "#e69f00", "#009e73", "#cc79a7");
   private static final int LEFT = 60;
   private static final int TOP = 50;
   private static final int WIDTH = 710;

@@ -19,11 +19,21 @@ public final class TargetTable {
     }
 
     public static Target ofRatio(double value, double floor, double goal) {
-      return new Target(value, floor, goal, ratio -> String.format(Locale.ROOT, "%.2fx", ratio));
+      return new Target(
+          value,
+          floor,
+          goal,
+          ratio ->
+              Double.isInfinite(ratio) ? "infinite" : String.format(Locale.ROOT, "%.2fx", ratio));
     }
 
     public static Target ofCount(double value, double floor, double goal) {
       return new Target(value, floor, goal, count -> String.format(Locale.ROOT, "%,.0f", count));
+    }
+
+    public static Target ofShare(double value, double floor, double goal) {
+      return new Target(
+          value, floor, goal, share -> String.format(Locale.ROOT, "%.1f%%", 100 * share));
     }
 
     private boolean meetsLimit(double limit) {

@@ -2,6 +2,7 @@ package io.loglake.bench.report;
 
 import static io.loglake.bench.common.Benchmarks.INTERVAL_MILLIS;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import io.loglake.bench.common.Latencies;
 import io.loglake.bench.load.LoadResult;
 import io.loglake.bench.load.LoadResult.QueryTiming;
@@ -10,8 +11,12 @@ import io.loglake.bench.query.WorkloadQuery.QueryClass;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -24,8 +29,7 @@ public final class TimeSeries {
   /** {@code freshnessSeconds} is the maximum over all partitions. */
   public record Point(
       long seconds,
-      Latencies funnel,
-      Latencies campaign,
+      @JsonAnyGetter Map<String, Latencies> scans,
       Latencies lookup,
       double freshnessSeconds,
       long uncommittedRecordCount,
@@ -33,7 +37,7 @@ public final class TimeSeries {
 
   private TimeSeries() {}
 
-  public static List<Point> createPoints(List<LoadResult> parts) {
+  public static List<Point> createPoints(List<LoadResult> parts, List<QueryClass> scanClasses) {
     Schedule schedule = parts.getFirst().schedule();
     var queries =
         parts.stream()
@@ -53,17 +57,17 @@ public final class TimeSeries {
         .mapToObj(
             interval -> {
               long endMillis = schedule.startMillis() + (interval + 1) * INTERVAL_MILLIS;
-              Function<QueryClass, Latencies> summarize =
-                  queryClass ->
-                      QueryTiming.summarizeLatencies(
-                          queries.getOrDefault(interval, List.of()).stream()
-                              .filter(timing -> timing.queryClass() == queryClass)
-                              .toList());
+              List<QueryTiming> started = queries.getOrDefault(interval, List.of());
+              Map<String, Latencies> scans = new LinkedHashMap<>();
+              scanClasses.forEach(
+                  scanClass ->
+                      scans.put(
+                          scanClass.name().toLowerCase(Locale.ROOT),
+                          QueryTiming.summarizeClass(started, scanClass)));
               return new Point(
                   (interval + 1) * INTERVAL_MILLIS / 1000,
-                  summarize.apply(QueryClass.FUNNEL),
-                  summarize.apply(QueryClass.CAMPAIGN),
-                  summarize.apply(QueryClass.LOOKUP),
+                  scans,
+                  QueryTiming.summarizeClass(started, QueryClass.LOOKUP),
                   probes.getOrDefault(interval, List.of()).stream()
                       .mapToDouble(LoadResult.FreshnessProbe::getSeconds)
                       .max()
@@ -95,14 +99,17 @@ public final class TimeSeries {
   }
 
   public static void writePlots(List<Point> points, Path directory) throws IOException {
-    Files.writeString(
-        directory.resolve("scan-latency.svg"),
-        new LinePlot<>("Scan latency (s)", points, Point::seconds)
-            .addSeries("funnel p99", point -> point.funnel().p99())
-            .addSeries("campaign p99", point -> point.campaign().p99())
-            .addSeries("funnel p50", point -> point.funnel().p50())
-            .addSeries("campaign p50", point -> point.campaign().p50())
-            .renderSvg());
+    LinePlot<Point> scans = new LinePlot<>("Scan latency (s)", points, Point::seconds);
+    Set<String> names = points.getFirst().scans().keySet();
+    names.forEach(
+        name ->
+            scans.addSeries(
+                name + " p99", point -> Objects.requireNonNull(point.scans().get(name)).p99()));
+    names.forEach(
+        name ->
+            scans.addSeries(
+                name + " p50", point -> Objects.requireNonNull(point.scans().get(name)).p50()));
+    Files.writeString(directory.resolve("scan-latency.svg"), scans.renderSvg());
     Files.writeString(
         directory.resolve("lookup-latency.svg"),
         new LinePlot<>("Lookup latency (ms)", points, Point::seconds)

@@ -22,9 +22,6 @@ import java.util.stream.IntStream;
 final class BackfillPlan {
   private static final long MAX_FILE_ROWS = 4_000_000;
 
-  /** Rows that are generated and sorted together. */
-  private static final long CHUNK_ROWS = 65_000;
-
   /** The events of one bucket are all in memory, so its files are smaller. */
   private static final long SINGLE_BUCKET_FILE_ROWS = 2_300_000;
 
@@ -75,7 +72,9 @@ final class BackfillPlan {
         new char[Math.toIntExact(generator.findSessionIndex(endMillis) - firstSessionIndex)];
     IntStream.range(0, bucketsBySession.length)
         .parallel()
-        .forEach(number -> bucketsBySession[number] = (char) computeBucket(openSession(number)));
+        .forEach(
+            number ->
+                bucketsBySession[number] = (char) EventOrder.computeBucket(openSession(number)));
     for (char bucket : bucketsBySession) {
       sessionOffsets[bucket + 1]++;
     }
@@ -166,33 +165,23 @@ final class BackfillPlan {
     bucketsBySession = new char[0];
   }
 
-  /**
-   * Passes the rows of an indexed file to {@code consumer} in chunks. A chunk is not sorted, but
-   * all its rows precede those of the next one. Thread-safe.
-   */
+  /** Is the {@link BackfillWriter.RowSource} of an indexed file. Thread-safe. */
   void generateRows(PlannedFile file, EventChunk chunk, Consumer<List<Batch>> consumer) {
-    Runnable flushIfFull =
-        () -> {
-          if (chunk.getRowCount() >= CHUNK_ROWS) {
-            consumer.accept(chunk.removeBatches());
-          }
-        };
+
     if (file.isLate() || file.buckets().getBucketCount() == 1) {
       for (Session event : listSortedEvents(file)) {
         chunk.appendEvent(event);
-        flushIfFull.run();
+        chunk.flushIfFull(consumer);
       }
     } else {
       for (int bucket = file.buckets().start(); bucket < file.buckets().end(); bucket++) {
         if (!hotBuckets.contains(bucket)) {
           generateEvents(file, bucket, chunk::appendEvent);
-          flushIfFull.run();
+          chunk.flushIfFull(consumer);
         }
       }
     }
-    if (chunk.getRowCount() > 0) {
-      consumer.accept(chunk.removeBatches());
-    }
+    chunk.flushRows(consumer);
   }
 
   /** A cursor takes a quarter of the memory of its row. */
@@ -202,7 +191,7 @@ final class BackfillPlan {
       generator.generateEvents(
           file.startMillis(),
           file.endMillis(),
-          session -> file.buckets().contains(computeBucket(session)),
+          session -> file.buckets().contains(EventOrder.computeBucket(session)),
           event -> {
             if (isLate(event)) {
               events.add(event.copyCursor());
@@ -211,23 +200,8 @@ final class BackfillPlan {
     } else {
       generateEvents(file, file.buckets().start(), event -> events.add(event.copyCursor()));
     }
-    events.sort(BackfillPlan::compareEvents);
+    events.sort(EventOrder::compareEvents);
     return events;
-  }
-
-  /** The table's order. User ids are not negative, so {@link Session#NULL} is the first. */
-  private static int compareEvents(Session left, Session right) {
-    if (left.getUserId() == right.getUserId()) {
-      return Long.compare(left.getEventTimeMillis(), right.getEventTimeMillis());
-    }
-    int order = Integer.compare(computeBucket(left), computeBucket(right));
-    return order != 0 ? order : Long.compare(left.getUserId(), right.getUserId());
-  }
-
-  private static int computeBucket(Session session) {
-    return session.getUserId() == Session.NULL
-        ? Buckets.NULL_KEY_BUCKET
-        : Buckets.computeBucket(session.getUserId());
   }
 
   private void generateEvents(PlannedFile file, int bucket, Consumer<Session> consumer) {

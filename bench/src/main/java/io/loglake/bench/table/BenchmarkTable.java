@@ -14,9 +14,11 @@ import io.loglake.server.ClusterConnection;
 import io.loglake.workload.profile.TableProfile;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.apache.kafka.clients.admin.OffsetSpec;
 
 /**
@@ -42,21 +44,30 @@ public final class BenchmarkTable implements AutoCloseable {
     topics = new SourceTopics(cluster.getSettings(), cluster.getCatalog());
   }
 
-  /** Opens the table, which part 0 creates if it is missing. No query node is needed. */
+  /**
+   * Opens the table, which part 0 creates if it is missing. No query node is needed. {@code
+   * createDataset} takes the start of the live records.
+   */
   public static BenchmarkTable create(
-      ClusterConnection cluster, Dataset requested, BackfillOptions backfill, Part part) {
+      ClusterConnection cluster,
+      LongFunction<Dataset> createDataset,
+      BackfillOptions backfill,
+      Part part) {
+    Dataset requested = createDataset.apply(System.currentTimeMillis());
     String name = requested.table();
     if (part.index == 0 && ProfileTables.findDefinition(cluster, name).isEmpty()) {
-      TableDefinition table =
-          ProfileTables.createTable(
-              TableProfile.REFERENCE,
-              cluster.getCatalog(),
-              name,
+      Map<String, String> options =
+          new HashMap<>(
               Map.of(
                   "kafka_topic",
                   name,
                   "kafka_partitions",
                   Integer.toString(requested.partitionCount())));
+      if (requested.hasDailyCycle()) {
+        options.put("retention", requested.getRetention().toDays() + "d");
+      }
+      TableDefinition table =
+          ProfileTables.createTable(TableProfile.REFERENCE, cluster.getCatalog(), name, options);
       try (SourceTopics topics = new SourceTopics(cluster.getSettings(), cluster.getCatalog())) {
         topics.createTopicIfMissing(table);
       }
@@ -80,7 +91,7 @@ public final class BenchmarkTable implements AutoCloseable {
     BenchmarkTable table = open(cluster, name);
     Description expected =
         new Description(
-            requested.withLiveStart(table.getDataset().liveStartMillis()),
+            createDataset.apply(table.getDataset().liveStartMillis()),
             part.count,
             backfill.level == 0);
     Benchmarks.requireValid(
@@ -103,7 +114,7 @@ public final class BenchmarkTable implements AutoCloseable {
             () ->
                 new LogLakeException(
                     ErrorCode.UNDEFINED_TABLE,
-                    "Table %s is missing or was not created by loglake bench peak backfill"
+                    "Table %s is missing or was not created by the backfill step of a benchmark"
                         .formatted(name)));
   }
 
@@ -156,6 +167,15 @@ public final class BenchmarkTable implements AutoCloseable {
           }
           return offsets.values().stream().mapToLong(Long::longValue).toArray();
         });
+  }
+
+  /** Returns the writer of one part of the starting rows. */
+  public BackfillWriter openWriter(BackfillOptions options, Part part) {
+    return new BackfillWriter(
+        this,
+        ProfileTables.FIRST_BACKFILL_PARTITION + part.index,
+        options.threadCount,
+        getDataset().estimateRowCount(getDataset().historyMillis()) / part.count);
   }
 
   @Override

@@ -2,26 +2,35 @@ package io.loglake.bench.table;
 
 import io.loglake.bench.common.Benchmarks;
 import io.loglake.bench.query.Dataset;
+import io.loglake.workload.DailyCycle;
 import io.loglake.workload.EventGenerator;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import picocli.CommandLine.Option;
 
 /** The flags that define the contents of the benchmark table. */
 public final class DatasetOptions {
   private static final int FULL_SCALE_PARTITION_COUNT = 256;
 
+  /** The ad hoc ranges need a week, and the oracle has 32 bits for a time. */
+  private static final int MIN_HISTORY_DAYS = 8;
+
+  private static final int MAX_HISTORY_DAYS = 45;
+
   @Option(
       names = "--scale",
       paramLabel = "S",
       description =
-          "Multiplies the ingest rate, the table size and the ranges. Default: ${DEFAULT-VALUE}.")
-  double scale;
+          "Multiplies the table size and the ranges, and for bench peak the ingest rate. Default: ${DEFAULT-VALUE}.")
+  public double scale;
 
   @Option(
       names = "--history",
       paramLabel = "T",
-      description = "Span of the starting rows, which is also the longest range. Default: 10000s.")
-  Duration history = Duration.ofSeconds(10_000);
+      description =
+          "Span of the starting rows, which is also the longest range. Default: 10000s; 30d for bench history.")
+  public Duration history;
 
   @Option(names = "--seed", description = "Seed of the records. Default: ${DEFAULT-VALUE}.")
   long seed = 1;
@@ -41,19 +50,23 @@ public final class DatasetOptions {
   @Option(
       names = "--partitions",
       paramLabel = "N",
-      description = "Kafka partitions. Default: 256 times the scale, at least 16.")
+      description =
+          "Kafka partitions. Default: 256 times the scale, at least 16; 16 for bench history.")
   int partitionCount;
 
   public DatasetOptions(double defaultScale) {
+    this(defaultScale, Duration.ofSeconds(10_000));
+  }
+
+  public DatasetOptions(double defaultScale, Duration defaultHistory) {
+    history = defaultHistory;
     scale = defaultScale;
   }
 
   public Dataset createDataset(String table, long liveStartMillis) {
+    validate();
     Benchmarks.requireValid(
-        scale >= 1e-5 && scale <= 1.1, "Expected 0.00001 <= --scale <= 1.1, got " + scale);
-    Benchmarks.requireValid(
-        history.toSeconds() >= 1 && history.toDays() < 7 && partitionCount >= 0,
-        "Expected 1s <= --history < 7d and --partitions >= 0");
+        history.toSeconds() >= 1 && history.toDays() < 7, "Expected 1s <= --history < 7d");
     return new Dataset(
         table,
         new EventGenerator(
@@ -64,9 +77,48 @@ public final class DatasetOptions {
             botLifetime.toMillis()),
         history.toMillis(),
         liveStartMillis,
-        partitionCount > 0
-            ? partitionCount
-            : Math.max(16, (int) (scale * FULL_SCALE_PARTITION_COUNT)),
+        getPartitionCount((int) (scale * FULL_SCALE_PARTITION_COUNT)),
         !isKeyDisabled);
+  }
+
+  /**
+   * Returns a table with a daily cycle. It starts with the UTC day that a retention of {@code
+   * --history} keeps. The users scale with the rows, so that they return equally often.
+   */
+  public Dataset createHistoryDataset(
+      String table, long liveStartMillis, double liveRecordsPerSecond, boolean hasMissingDay) {
+    validate();
+    Benchmarks.requireValid(
+        history.equals(
+            Duration.ofDays(Math.clamp(history.toDays(), MIN_HISTORY_DAYS, MAX_HISTORY_DAYS))),
+        "Expected --history of %d to %d whole days".formatted(MIN_HISTORY_DAYS, MAX_HISTORY_DAYS));
+    double recordsPerSecond = scale * Dataset.FULL_SCALE_HISTORY_RECORDS_PER_SECOND;
+    Instant start =
+        Instant.ofEpochMilli(liveStartMillis).minus(history).truncatedTo(ChronoUnit.DAYS);
+    return new Dataset(
+        table,
+        new EventGenerator(
+            seed,
+            recordsPerSecond,
+            (long) (scale * EventGenerator.DEFAULT_USER_COUNT),
+            !isSkewDisabled,
+            botLifetime.toMillis(),
+            new DailyCycle(liveStartMillis, liveRecordsPerSecond / recordsPerSecond)),
+        liveStartMillis - start.toEpochMilli(),
+        liveStartMillis,
+        getPartitionCount(0),
+        !isKeyDisabled,
+        hasMissingDay);
+  }
+
+  private void validate() {
+    Benchmarks.requireValid(
+        scale >= 1e-5 && scale <= 1.1, "Expected 0.00001 <= --scale <= 1.1, got " + scale);
+    Benchmarks.requireValid(
+        partitionCount >= 0, "Expected --partitions >= 0, got " + partitionCount);
+  }
+
+  private int getPartitionCount(int scaledCount) {
+    return partitionCount > 0 ? partitionCount : Math.max(16, scaledCount);
   }
 }

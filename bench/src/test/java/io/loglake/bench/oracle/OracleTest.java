@@ -50,7 +50,8 @@ class OracleTest {
             new Condition(Attribute.PLATFORM, List.of()),
             Attribute.CHANNEL,
             null);
-    List<Sample> samples = List.of(new Sample(query, 1, List.of(0L, 1L, 777L, 3001L), List.of()));
+    List<Sample> samples =
+        List.of(new Sample(query, 1, List.of(0L, 1L, 777L, 3001L), MissingRows.NONE, List.of()));
 
     List<PartialAnswer> parts =
         IntStream.range(0, 3)

@@ -34,7 +34,10 @@ class PhasesTest {
             .toList();
 
     Phases phases =
-        Phases.create(new Schedule(0, 60_000, 200_000, 600_000, 660_000, 0, 1), queries, states);
+        Phases.create(
+            new Schedule(0, 60_000, 200_000, 600_000, 660_000, 0, 1, 0, List.of()),
+            queries,
+            states);
 
     assertThat(phases.firstScansSeconds()).isEqualTo(12);
     assertThat(phases.settledSeconds()).isEqualTo(40);

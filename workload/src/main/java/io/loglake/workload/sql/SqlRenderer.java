@@ -70,7 +70,7 @@ public class SqlRenderer {
   }
 
   /** Returns the {@code FROM} and {@code WHERE} clauses. */
-  protected final String renderSource(Select.Source source) {
+  public final String renderSource(Select.Source source) {
     StringBuilder sql = new StringBuilder("FROM " + (source.input() == null ? table : INPUT_NAME));
     for (Select.Join join : source.joins()) {
       sql.append(
@@ -117,7 +117,7 @@ public class SqlRenderer {
     return sql.equals(output.alias()) ? sql : sql + " AS " + output.alias();
   }
 
-  protected String renderExpression(SqlExpression expression) {
+  public String renderExpression(SqlExpression expression) {
     return switch (expression) {
       case ColumnValue column -> column.name();
       case MapValue value -> "%s[%s]".formatted(value.column(), renderLiteral(value.key()));

@@ -11,7 +11,6 @@ import io.loglake.workload.sql.SqlExpression.ColumnValue;
 import io.loglake.workload.sql.SqlExpression.InList;
 import io.loglake.workload.sql.SqlExpression.MapValue;
 import io.loglake.workload.sql.SqlOperator;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -107,14 +106,7 @@ final class QueryBuilder {
   }
 
   List<SqlExpression> createRangeConditions() {
-    SqlExpression lowerBound =
-        SqlOperator.AT_LEAST.createCall(roles.time(), Instant.ofEpochMilli(scope.startMillis()));
-    return scope.endsNow()
-        ? List.of(lowerBound)
-        : List.of(
-            lowerBound,
-            SqlOperator.LESS_THAN.createCall(
-                roles.time(), Instant.ofEpochMilli(scope.endMillis())));
+    return scope.createConditions(roles.time());
   }
 
   /** Adds the time range and one condition of each kind. */

@@ -12,7 +12,8 @@ public sealed interface VariedShape permits FunnelShape, CampaignShape, LookupSh
   enum ShapeClass {
     FUNNEL,
     CAMPAIGN,
-    LOOKUP
+    LOOKUP,
+    ANALYSIS
   }
 
   /** Returns a unique name that starts with the class, such as {@code funnel_by_item}. */
