@@ -166,7 +166,7 @@ public final class TopGroupFilter implements Grouping.RangeSelector {
     }
     // A group has too few rows left to fill a late limit, which would only loosen its bound.
     boolean isLate = rowGrowth < 2 && groupCount < MAX_EXACT_GROUP_COUNT;
-    if (isLate || (!omitsRows() && !isWorthSecondScan(groupCount, rowGrowth))) {
+    if (isLate || (!omitsRows() && !shouldUseSecondScan(groupCount, rowGrowth))) {
       return;
     }
     long nthCount = counts.findLargestCount(groupCount, topGroupCount);
@@ -197,7 +197,7 @@ public final class TopGroupFilter implements Grouping.RangeSelector {
     return isPlainOrder && counts.findLargestCount(groupCount, topGroupCount) > 0;
   }
 
-  private boolean isWorthSecondScan(int groupCount, double rowGrowth) {
+  private boolean shouldUseSecondScan(int groupCount, double rowGrowth) {
     return groupCount
         >= Math.clamp(
             (long) (rowGrowth * rangeCount / RANGES_PER_GROUP) + rowCount / ROWS_PER_GROUP,
@@ -245,7 +245,7 @@ public final class TopGroupFilter implements Grouping.RangeSelector {
 
   /** For counts in multiples of {@code unit}. */
   long chooseCutoff(int groupCount, DoubleSupplier unit, QueryContext context) {
-    if (!omitsRows() && !isWorthSecondScan(groupCount, 1)) {
+    if (!omitsRows() && !shouldUseSecondScan(groupCount, 1)) {
       return 0;
     }
     long cutoff = Math.max(1, counts.findLargestCount(groupCount, outputGroupCount + 1));

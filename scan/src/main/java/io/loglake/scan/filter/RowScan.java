@@ -214,7 +214,7 @@ final class RowScan {
     Column column = columns.getFirst();
     TokenIndex index = TokenIndex.findIndex(reader, column.fieldId());
     if (index == null
-        && isWorthIndexing(reader, new TokenIndex.SignaturesName(column.fieldId()), rows)) {
+        && shouldBuildTokenIndex(reader, new TokenIndex.SignaturesName(column.fieldId()), rows)) {
       TokenIndexBuilder.tryBuildIndex(
           reader,
           column,
@@ -231,14 +231,14 @@ final class RowScan {
         && missing.stream()
             .allMatch(
                 position ->
-                    isWorthIndexing(
+                    shouldBuildTokenIndex(
                         reader, new TokenIndex.TokensName(column.fieldId(), position), rows))) {
       TokenIndexBuilder.tryBuildIndex(reader, column, missing, context);
     }
     return positions.stream().allMatch(index::hasDictionary) ? index : null;
   }
 
-  private boolean isWorthIndexing(SegmentReader reader, BlockKey name, long[] rows) {
+  private boolean shouldBuildTokenIndex(SegmentReader reader, BlockKey name, long[] rows) {
     return Bitmaps.countNonzeroWords(rows) > rows.length / WORDS_PER_PAGE
         && condition.context.isFrequent().test(BlockName.of(TokenIndex.class, columns))
         && reader.shouldBuildIndex(name);

@@ -50,7 +50,7 @@ final class RunIndexFilter implements RowFilter {
     // A column whose queried codes all have bitmaps never needs the much larger index.
     if (!RunIndex.isCached(reader, fieldId)
         && (isFrequent(column, entries, maxRowsPerMatch)
-            || !RunIndex.isWorthBuilding(reader, fieldId))) {
+            || !RunIndex.shouldBuildIndex(reader, fieldId))) {
       return null;
     }
     RunIndexFilter filter =

@@ -110,12 +110,14 @@ final class LevelCounts implements FunnelOutput {
 
   private void updateTopGroups(int rangeCount) {
     int groupCount = query.outputGrouping.getGroupLimit();
-    if (topGroups != null && topGroups.recordBatch(rangeCount, groupCount) && isWorthSecondScan()) {
+    if (topGroups != null
+        && topGroups.recordBatch(rangeCount, groupCount)
+        && shouldUseSecondScan()) {
       topGroups.updateLimit(groupCount, 1 / progress, 1 / progress);
     }
   }
 
-  private boolean isWorthSecondScan() {
+  private boolean shouldUseSecondScan() {
     double expectedGroupCount =
         query.outputGrouping.getGroupLimit() / Math.pow(progress, GROUP_GROWTH_EXPONENT);
     return query.omitsRows()
@@ -171,7 +173,7 @@ final class LevelCounts implements FunnelOutput {
     int groupLimit = query.outputGrouping.getGroupLimit();
     counts = memory.grow(counts, (long) cellsPerGroup * groupLimit);
     long cutoff =
-        topGroups == null || !isWorthSecondScan()
+        topGroups == null || !shouldUseSecondScan()
             ? 0
             : topGroups.chooseCutoff(groupLimit, memory.getContext());
     if (cutoff > 0) {

@@ -190,7 +190,7 @@ final class TimeBinDimension extends GroupDimension {
   /** See {@link Grouping#tryCutAtTimeBins}. */
   boolean tryCutRanges(RangeBatch ranges, RangeBatch target) {
     Runs runs = Objects.requireNonNull(boundRuns);
-    if (isCalendar || !isWorthCutting(runs, ranges)) {
+    if (isCalendar || !shouldCutRanges(runs, ranges)) {
       return false;
     }
     TimeColumn times = Objects.requireNonNull(boundReader).getTimes();
@@ -228,7 +228,7 @@ final class TimeBinDimension extends GroupDimension {
    * Tells from a sample whether many rows are in runs of several bins, and those bins have enough
    * rows each.
    */
-  private boolean isWorthCutting(Runs runs, RangeBatch ranges) {
+  private boolean shouldCutRanges(Runs runs, RangeBatch ranges) {
     double mixedRowCount = 0;
     double cutRangeCount = 0;
     for (int range = 0; range < ranges.count; range += SAMPLE_STRIDE) {
