@@ -136,10 +136,33 @@ class KernelMemoryTest {
         .isEqualTo(LongStream.range(0, KEY_COUNT).toArray());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"distinct", "tuples", "distinct count", "funnel", "levels", "modes"})
+  void declinesAndReleasesStateBeyondTheLimit(String kernel) {
+    PlanNode plan = createPlan(kernel);
+    warmCache(plan);
+    SimpleQueryContext context = new SimpleQueryContext(8L * KEY_COUNT);
+
+    assertThat(tryOpenKernel(plan, context)).isNull();
+    assertThat(context.getReservedBytes()).isZero();
+  }
+
   private PlanNode createPlan(String kernel) {
     List<Expression> isView = List.of(plans.compare("kind", "=", "view"));
     List<Measure> sums = Collections.nCopies(30, Measure.of("sum", plans.column("number")));
+    PlanNode scan = plans.scan(List.of());
+    List<Expression> times = List.of(plans.column("event_time"));
+    List<Expression> tuples = List.of(plans.column("number"), plans.column("event_time"));
     return switch (kernel) {
+      case "distinct" -> Plans.aggregate(scan, tuples, List.of());
+      case "tuples" -> Plans.aggregate(scan, tuples, List.of(Measure.of("count")));
+      case "distinct count" ->
+          Plans.aggregate(
+              scan,
+              List.of(plans.column("kind")),
+              List.of(new Measure("count", true, times, null)));
+      case "levels" -> Plans.countLevels(plans.funnel(List.of(), times, 10, isView));
+      case "modes" -> Plans.addFunnelModes(createPlan("funnel"), "strict_order");
       case "aggregate" -> groupByKey(List.of(), sums);
       case "covering" -> groupByKey(isView, sums);
       default -> plans.funnel(List.of(), List.of(), 10, isView);

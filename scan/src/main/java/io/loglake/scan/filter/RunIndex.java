@@ -29,7 +29,7 @@ public final class RunIndex {
 
   private record IndexName(int fieldId) implements BlockKey.Index {}
 
-  static boolean isWorthBuilding(SegmentReader reader, int fieldId) {
+  static boolean shouldBuildIndex(SegmentReader reader, int fieldId) {
     return reader.shouldBuildIndex(new IndexName(fieldId));
   }
 
