@@ -6,6 +6,7 @@ import static io.loglake.compaction.CompactionHarness.TARGET_BYTES;
 import static io.loglake.compaction.CompactionHarness.waitUntil;
 import static io.loglake.core.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
@@ -14,10 +15,12 @@ import io.loglake.core.cluster.BackgroundSlowdown;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.storage.BucketPaths;
+import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
@@ -32,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -373,6 +377,45 @@ class CompactionTest {
                         .orElseThrow()
                         .overlaps(file.buckets()));
     assertThat(maxRunningCount.get()).isBetween(1, 2);
+  }
+
+  @Test
+  void copiesASingleFileToLevel2UnlessAPageIsCorrupted() {
+    appendFiles(1, 1000);
+    TableSchema schema = harness.getTable().getDefinition().schema();
+    List<DataFile> inputs = harness.listFiles();
+    List<List<Object>> expected = harness.readRows();
+    Supplier<String> pathAllocator = () -> harness.catalog.allocateFilePath(harness.tableId);
+    EncodedFile source =
+        DataFileWriter.writeFile(
+            schema, 1, pathAllocator.get(), List.of(harness.readFile(inputs.getFirst())));
+    await(harness.store.writeObject(source.file().path(), source.content()));
+    MergeTask task =
+        new MergeTask(
+            harness.tableId,
+            schema,
+            List.of(source.file()),
+            List.of(BucketRange.ALL),
+            2,
+            source.file().sizeBytes(),
+            Long.MIN_VALUE,
+            TimeRange.ALL,
+            false,
+            false,
+            null);
+    MergeRunner runner =
+        new MergeRunner(task, harness.store, harness.store, pathAllocator, () -> false);
+    byte[] content = await(harness.store.readObject(source.file().path()));
+
+    content[100] ^= 1;
+    assertThatThrownBy(runner::runTask)
+        .hasMessageContainingAll(source.file().path(), "CRC mismatch");
+    content[100] ^= 1;
+    harness.catalog.replaceFiles(
+        harness.tableId, TableChange.Operation.COMPACT, inputs, runner.runTask().storedFiles());
+
+    assertThat(harness.listFiles()).extracting(DataFile::level).containsExactly(2);
+    assertThat(harness.readRows()).isEqualTo(expected);
   }
 
   @Test
