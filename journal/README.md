@@ -36,6 +36,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 
 - [Cache policy: cold loads, standby data, restarts and eviction](design/cache-policy.md)
 - [Capped caches on separate machines](design/capped-caches.md)
+- [Memory limits in the merged cache](design/cache-memory-limits.md)
 - [Cold starts, old files and rare columns](design/cold-start.md)
 - [Cache bytes and load time per row](design/column-layout.md)
 - [Derived columns](design/derived-columns.md)
@@ -94,6 +95,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Baseline](design/baseline.md)
 - [Design of the peak benchmark](design/benchmark-design.md)
 - [Row changes, views, cursors and grants, tested through clients](design/client-test-of-statements.md)
+- [When a cursor ends](design/cursor-lifetimes.md)
 - [The cost of all correctness fixes together](design/cost-of-fixes.md)
 - [Benchmarks of earlier commits](design/earlier-benchmarks.md)
 - [History check with crashes of all Kafka nodes](design/history-check-kafka-crashes.md)

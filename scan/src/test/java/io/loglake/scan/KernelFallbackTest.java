@@ -287,6 +287,32 @@ class KernelFallbackTest {
                 (int) (48_000_000 / file.rowCount())));
   }
 
+  @Test
+  void readsAWideRunThatMatchesASearchInBoundedRequests() {
+    Random random = new Random(1);
+    byte[] bytes = new byte[75_000];
+    IntStream.range(0, 300_000).forEach(row -> addRow(2 + row, row, "", row));
+    for (int row = 0; row < 480; row++) {
+      random.nextBytes(bytes);
+      addRow(1, row, Base64.getEncoder().encodeToString(bytes), -1);
+    }
+    Batch batch = Vectors.createBatch(SCHEMA.columns().stream().map(Column::type).toList(), rows);
+    table.commitChange(
+        TableChange.Operation.APPEND, List.of(table.writeFile(1, List.of(batch))), List.of());
+    Expression length =
+        new Expression.Call("length", List.of(plans.column("kind")), DataType.INTEGER);
+
+    assertThat(
+            execute(
+                Plans.aggregate(
+                    plans.scan(List.of(plans.compare("number", "=", -1L))),
+                    List.of(),
+                    List.of(Measure.of("sum", length)))))
+        .containsExactly(List.of(48_000_000L));
+
+    assertThat(table.store.maxReadBytes.get()).isLessThan(16 << 20);
+  }
+
   private void assertWideRunIsDivided(boolean isLookup, UnaryOperator<DataFile> describeFile) {
     Random random = new Random(1);
     byte[] bytes = new byte[750_000];
