@@ -11,6 +11,8 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.loglake.core.cluster.Role;
+import io.loglake.engine.memory.SpillFile;
+import io.loglake.engine.value.BatchCodec;
 import io.loglake.server.config.ResourcePlan;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -64,13 +66,9 @@ class ArchitectureTest {
       query:      core rpc catalog engine scan slices
       sql:        core rpc format catalog engine
       server:     core rpc format cache blob catalog ingest kafka writer compaction engine query sql iceberg s3
-      cli:        core rpc catalog ingest importer compaction workload server bench
+      cli:        core rpc catalog ingest importer compaction workload server
       bench:      core rpc format engine blob catalog cache scan slices ingest query sql workload server cli compaction
       """);
-
-  /** Modules whose packages are not restructured yet. The package rules skip them. */
-  private static final String[] PENDING_PACKAGES =
-      getPackages("bench blob cache cli engine format query rpc scan server slices sql workload");
 
   private static String[] getPackages(String modules) {
     return Arrays.stream(modules.split(" "))
@@ -174,13 +172,21 @@ class ArchitectureTest {
 
   @Test
   void packagesHaveNoCycle() {
+    // A table's cache owns its shards and segments, which refer back to it.
+    DescribedPredicate<JavaClass> isInTableCache =
+        JavaClass.Predicates.resideInAnyPackage(
+            "io.loglake.cache", "io.loglake.cache.[checkpoint|segment|shard|source]");
     slices()
         .matching("io.loglake.(**)")
         .should()
         .beFreeOfCycles()
+        .ignoreDependency(isInTableCache, isInTableCache)
+        // Values reserve memory, and memory is freed by spilling values.
+        .ignoreDependency(SpillFile.class, BatchCodec.class)
+        // The generated parser is a part of sql.parser.
         .ignoreDependency(
-            JavaClass.Predicates.resideInAnyPackage(PENDING_PACKAGES),
-            DescribedPredicate.alwaysTrue())
+            JavaClass.Predicates.resideInAPackage("io.loglake.sql.parser.generated"),
+            JavaClass.Predicates.resideInAPackage("io.loglake.sql.parser"))
         .check(CLASSES);
   }
 
@@ -201,10 +207,6 @@ class ArchitectureTest {
   void eachPackageIsDocumented() throws IOException {
     assertThat(
             listSources("main").stream()
-                .filter(
-                    path ->
-                        !List.of(PENDING_PACKAGES)
-                            .contains(getPackages(path.getName(1).toString())[0]))
                 .map(path -> path.resolveSibling("package-info.java"))
                 .distinct()
                 .filter(Files::notExists))

@@ -324,21 +324,23 @@ public final class BatchFetcher implements AutoCloseable {
           .forEach(cursor -> failures.retryLater(cursor, node, "The fetch request failed"));
       return;
     }
-    boolean hasRoom = fetch.throttleTimeMs() == 0;
+    boolean hasCapacity = fetch.throttleTimeMs() == 0;
     for (FetchResponseData.FetchableTopicResponse topic : fetch.data().responses()) {
       for (FetchResponseData.PartitionData data : topic.partitions()) {
         Cursor cursor = requested.get(data.partitionIndex());
         if (cursor != null) {
-          handlePartition(cursor, node, data, hasRoom);
+          handlePartition(cursor, node, data, hasCapacity);
         }
-        hasRoom &= FetchResponse.recordsSize(data) == 0;
+        hasCapacity &= FetchResponse.recordsSize(data) == 0;
       }
     }
   }
 
-  /** {@code hasRoom} is false if a quota or earlier partitions may have displaced the records. */
+  /**
+   * {@code hasCapacity} is false if a quota or earlier partitions may have displaced the records.
+   */
   private void handlePartition(
-      Cursor cursor, Node node, FetchResponseData.PartitionData data, boolean hasRoom) {
+      Cursor cursor, Node node, FetchResponseData.PartitionData data, boolean hasCapacity) {
     int partition = data.partitionIndex();
     Errors error = Errors.forCode(data.errorCode());
     if (error == Errors.NONE) {
@@ -350,14 +352,14 @@ public final class BatchFetcher implements AutoCloseable {
     if (cursor.pendingProbe instanceof HeaderProbe probe
         && (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE)) {
       byteCounter.accept(FetchResponse.recordsSize(data));
-      prober.handleProbe(cursor, node, probe, data, hasRoom);
+      prober.handleProbe(cursor, node, probe, data, hasCapacity);
     } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
       failures.handleMissingPosition(cursor, node, new FetchResult.OutOfRange(partition));
     } else if (error == Errors.NONE && FetchResponse.isDivergingEpoch(data)) {
       failures.handleDivergence(cursor, node, data.divergingEpoch().endOffset());
     } else if (error == Errors.NONE) {
       if (cursor.isLogVerified(node) || prober.verifyLogStart(cursor, node, data)) {
-        handleRecords(cursor, node, data, hasRoom);
+        handleRecords(cursor, node, data, hasCapacity);
       }
     } else if (error.exception() instanceof RetriableException && error != Errors.CORRUPT_MESSAGE) {
       if (error == Errors.OFFSET_NOT_AVAILABLE) {
@@ -376,7 +378,7 @@ public final class BatchFetcher implements AutoCloseable {
   }
 
   private void handleRecords(
-      Cursor cursor, Node node, FetchResponseData.PartitionData data, boolean hasRoom) {
+      Cursor cursor, Node node, FetchResponseData.PartitionData data, boolean hasCapacity) {
     int partition = data.partitionIndex();
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
     byteCounter.accept(records.sizeInBytes());
@@ -403,7 +405,7 @@ public final class BatchFetcher implements AutoCloseable {
     } else if (validated.error() instanceof String cause) {
       failures.switchReplica(cursor, node, cause);
     } else if (endOffset > cursor.offset) {
-      if (hasRoom) {
+      if (hasCapacity) {
         failures.handleEmptyResponse(cursor, node, records.sizeInBytes() > 0);
       }
     } else if (replicas.isFallbackReplica(cursor, node)) {

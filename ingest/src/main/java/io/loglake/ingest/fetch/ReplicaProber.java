@@ -40,10 +40,10 @@ final class ReplicaProber {
       Node node,
       HeaderProbe probe,
       FetchResponseData.PartitionData data,
-      boolean hasRoom) {
+      boolean hasCapacity) {
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
     List<RecordBatch> headers = HeaderProbe.listHeaders(records);
-    if (headers.isEmpty() && !hasRoom && data.errorCode() == Errors.NONE.code()) {
+    if (headers.isEmpty() && !hasCapacity && data.errorCode() == Errors.NONE.code()) {
       return;
     }
     cursor.pendingProbe = null;

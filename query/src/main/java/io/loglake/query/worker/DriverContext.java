@@ -148,13 +148,13 @@ final class DriverContext implements QueryContext {
   }
 
   /** Waits until the consumer of the task's output has made room. */
-  void awaitConsumer(CompletableFuture<Boolean> hasRoom) {
-    if (!hasRoom.isDone()) {
+  void awaitConsumer(CompletableFuture<Boolean> hasCapacity) {
+    if (!hasCapacity.isDone()) {
       leavePass();
       schedule.leaveBacklog();
       finishSlice();
       // The full output buffer is reserved, and a stalled client must not delay other drivers.
-      suspend(false, 0, () -> account.await(hasRoom));
+      suspend(false, 0, () -> account.await(hasCapacity));
     }
   }
 

@@ -74,13 +74,13 @@ final class OutputBuffer {
     long batchBytes = batch.getSizeBytes();
     if (batchBytes > 2 * PAGE_BYTES && batch.rowCount() > 1) {
       int sliceRowCount = (int) Math.max(1, batch.rowCount() * PAGE_BYTES / batchBytes);
-      CompletableFuture<Boolean> hasRoom = READY;
+      CompletableFuture<Boolean> hasCapacity = READY;
       for (int start = 0; start < batch.rowCount(); start += sliceRowCount) {
-        hasRoom =
+        hasCapacity =
             addBatch(
                 Batches.slice(batch, start, Math.min(sliceRowCount, batch.rowCount() - start)));
       }
-      return hasRoom;
+      return hasCapacity;
     }
     account.reserveMemory(batchBytes);
     synchronized (this) {
