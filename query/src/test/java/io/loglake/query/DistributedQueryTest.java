@@ -529,6 +529,17 @@ class DistributedQueryTest {
   }
 
   @Test
+  void inlinesNoRowsWhosePlanExceedsTheQueryLimit(@TempDir Path directory)
+      throws InterruptedException {
+    try (TestCluster smallCluster =
+        createCluster(directory, 2, Map.of("query.max_memory", "32MiB"))) {
+      assertMatchesReference(
+          smallCluster,
+          "SELECT count(*), max(a), max(b), max(c) FROM events JOIN (SELECT n, n * 10000000000001 AS a, n * 20000000000001 AS b, n * 30000000000001 AS c FROM generate_series(1, 60000) AS n) AS numbers ON duration_ms = n WHERE event_id % 16 = 0");
+    }
+  }
+
+  @Test
   void aggregatesAUnionOfManyScansWithinTheQueryLimit(@TempDir Path directory)
       throws InterruptedException {
     String scan =

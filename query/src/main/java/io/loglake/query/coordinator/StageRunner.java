@@ -396,8 +396,8 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     return Math.clamp(getMemoryLimitBytes() / MIN_STAGE_BYTES, 1, Integer.MAX_VALUE);
   }
 
-  /** Returns the query's limit on this node, which stands for that on the workers. */
-  private long getMemoryLimitBytes() {
+  @Override
+  public long getMemoryLimitBytes() {
     return account.getMemoryOwner().getLimitBytes();
   }
 

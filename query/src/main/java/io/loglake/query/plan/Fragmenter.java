@@ -205,7 +205,9 @@ public final class Fragmenter {
         funnel.canAddKey(rows) && AggregateSplitter.split(outer, Set.of()).isPresent()
             ? findSharedIdentifiers(funnel, rows)
             : null;
-    if (shared == null || shared.size() > KeylessFunnel.MAX_SHARED_COUNT) {
+    if (shared == null
+        || shared.size() > KeylessFunnel.MAX_SHARED_COUNT
+        || !factory.canListValues(shared.size())) {
       return distributeAggregate(
           outer, funnel.appendOperators(distributeAggregate(funnel.getFunnel(), rows)));
     }

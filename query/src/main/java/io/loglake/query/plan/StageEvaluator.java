@@ -18,6 +18,11 @@ public interface StageEvaluator {
         }
 
         @Override
+        public long getMemoryLimitBytes() {
+          return Long.MAX_VALUE;
+        }
+
+        @Override
         public long measureBytes(List<Stage> stages) {
           return 0;
         }
@@ -33,6 +38,9 @@ public interface StageEvaluator {
 
   /** Returns whether the output of {@code stages} is small enough to send to every worker. */
   boolean canBroadcast(List<Stage> stages);
+
+  /** Returns the query's limit on this node, which stands for that on the workers. */
+  long getMemoryLimitBytes();
 
   /** Returns the size of the output of {@code stages}. */
   long measureBytes(List<Stage> stages);

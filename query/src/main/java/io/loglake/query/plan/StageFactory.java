@@ -23,6 +23,12 @@ final class StageFactory {
 
   private static final long MAX_INLINED_BYTES = 4 << 20;
 
+  /** Constants in a plan cannot spill, and a worker reserves about 20 times their size. */
+  private static final long LIMIT_BYTES_PER_INLINED_BYTE = 128;
+
+  /** What an element of an IN list counts as, because each is encoded with its type. */
+  private static final long LISTED_VALUE_BYTES = 40;
+
   private final StageEvaluator evaluator;
   private final Predicate<StagePlacement.Shards> hasStripes;
   private int nextInputId;
@@ -68,7 +74,9 @@ final class StageFactory {
   @Nullable PlanNode tryInlineJoin(
       PlanNode.Join join, PlanNode left, Supplier<@Nullable List<Stage>> rightStages) {
     List<Stage> stages = JoinInliner.isCandidate(join) ? rightStages.get() : null;
-    if (stages == null || evaluator.measureBytes(stages) > MAX_INLINED_BYTES) {
+    if (stages == null
+        || evaluator.measureBytes(stages)
+            > Math.min(MAX_INLINED_BYTES, computeMaxConstantBytes())) {
       return null;
     }
     return evaluator
@@ -76,6 +84,15 @@ final class StageFactory {
         .filter(rows -> rows.stream().mapToLong(Batch::rowCount).sum() <= MAX_INLINED_ROW_COUNT)
         .map(rows -> JoinInliner.tryInline(join, left, rows))
         .orElse(null);
+  }
+
+  /** Returns whether the query's memory limit allows predicates with {@code valueCount} values. */
+  boolean canListValues(int valueCount) {
+    return valueCount * LISTED_VALUE_BYTES <= computeMaxConstantBytes();
+  }
+
+  private long computeMaxConstantBytes() {
+    return evaluator.getMemoryLimitBytes() / LIMIT_BYTES_PER_INLINED_BYTE;
   }
 
   /** Runs {@code builder} and returns its rows, or none in a dry run. */

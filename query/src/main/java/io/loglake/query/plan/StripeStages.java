@@ -248,7 +248,7 @@ final class StripeStages {
     StageBuilder merged = isPartitioned ? merging : factory.gather(factory.createStages(merging));
     List<List<@Nullable Object>> rows =
         factory.readRows(merged.replacePlan(bounds.selectUndecidedGroups(merged.plan())));
-    if (rows.size() > FunnelBounds.MAX_UNDECIDED_COUNT) {
+    if (rows.size() > FunnelBounds.MAX_UNDECIDED_COUNT || !factory.canListValues(rows.size())) {
       return mergeStripes(bounds.getFunnel(), isPartitioned);
     }
     StageBuilder decided = merged.replacePlan(bounds.selectDecidedGroups(merged.plan(), rows));
