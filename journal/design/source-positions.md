@@ -53,7 +53,10 @@ fetches its batch, and commits the fingerprint as an empty range if the epochs a
 ## Cost
 
 - Speed: one more fetch for each partition after a start, reconnect or leader change; it replaces the second replica's confirmation of the
-  first batch. Trimming fetches 64 KiB two or three times for each partition and table. A position grows by about 100 bytes of JSON. Throughput was not measured.
+  first batch. Trimming fetches 64 KiB two or three times for each partition and table. A position grows by about 100 bytes of JSON.
+- Throughput is unchanged. `bench ingest --duration 40s --rounds 5 --cores 2 --no-compaction`, alternately at a load average of 18 to 98 on 32 cores, gave medians of
+  465, 466 and 462 thousand records a writer core-second for e72d234 (rounds: 372 to 522), and 484, 466 and 469 for 8136ba80 (418 to 525). Single rounds
+  were too noisy to compare: 525, 448 and 373 against 449, 359 and 442.
 - `RESUME INGEST` after a truncation reads two columns of every file in each round, on one query node. On a very large table, state the offset.
 - Availability: `RESUME INGEST` needs the leader of each stopped partition, and may need an offset. A rollback of the only bundled node is
   noticed by a writer, not at the node's start; a running writer whose leader epoch went back is `stalled` for about 10 s first. A producer
@@ -72,7 +75,8 @@ keeps only the markers, and the batches are fetched again. This is the withheld 
 | A marker can be beyond the last stable offset | Searches are separate requests, which alternate with a broker's other fetches. |
 
 Cost: a transaction of an external Kafka that exceeds a response (2 MiB) is fetched twice, and once more by each further writer of its stripes. The
-bundled broker derives the aborted transactions from the markers itself, so its readers do not search.
+bundled broker derives the aborted transactions from the markers itself, so its readers do not search. With an unmodified broker, three writers, stripes and
+five faults in 90 s, 128,000 rows of five uncompacted topics equalled a `read_committed` consumer's.
 
 ## Equal records in a reused leader epoch (K1)
 

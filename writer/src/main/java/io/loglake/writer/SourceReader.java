@@ -403,6 +403,10 @@ final class SourceReader {
       if (!assigned.contains(task) || !task.hasValidSession()) {
         task.isFetching = false;
         fetcher.stopPartition(task.share.partition());
+        if (task.failure instanceof String cause
+            && cause.startsWith(FetchResult.AwaitingMarker.CAUSE_PREFIX)) {
+          task.failure = null;
+        }
       }
       if (!assigned.contains(task)) {
         releaseTask(task);
