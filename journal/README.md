@@ -94,6 +94,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 
 - [Baseline](design/baseline.md)
 - [Design of the peak benchmark](design/benchmark-design.md)
+- [Design of the history benchmark and the analysis class](design/history-benchmark.md)
 - [Row changes, views, cursors and grants, tested through clients](design/client-test-of-statements.md)
 - [When a cursor ends](design/cursor-lifetimes.md)
 - [The cost of all correctness fixes together](design/cost-of-fixes.md)

@@ -81,6 +81,7 @@ final class SimulatedScans extends ScanService {
     blobs =
         BlobService.start(node, BlobDisk.open(node), new EmptyDiskCatalog(), catalog, server, rpc);
     store = new BlobObjectStore(catalog, rpc, server.getAddress(), node.meterRegistry());
+    store.attachLocalService(blobs);
   }
 
   /** Writes the files of all buckets. */

@@ -48,6 +48,7 @@ final class CacheLoad {
         new ScanService(
             FreshFilesCommand.createContext("query", Files.createDirectories(directory)), store)) {
       catalog.addChangeListener(scans::applyChange);
+      scans.scheduleMaintenance();
       var times = new ThreadTimes();
       List<DataFile> files = new ArrayList<>();
       for (long index = 0; index < fileCount; index++) {

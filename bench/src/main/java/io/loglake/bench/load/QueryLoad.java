@@ -236,7 +236,7 @@ public final class QueryLoad implements AutoCloseable {
         }
         break;
       } catch (SQLException exception) {
-        if (!isStopped && SqlClient.isConnectionFailure(exception)) {
+        if (!isStopped && !admission.isAborted() && SqlClient.isConnectionFailure(exception)) {
           client.disconnect();
           Benchmarks.sleepUntil(
               System.currentTimeMillis() + (retryCount++ == 0 ? 0 : RETRY_DELAY_MILLIS));

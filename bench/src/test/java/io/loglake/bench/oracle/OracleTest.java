@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.loglake.bench.query.Answers;
 import io.loglake.bench.query.Attribute;
 import io.loglake.bench.query.Dataset;
+import io.loglake.bench.query.WorkloadQuery;
 import io.loglake.bench.query.WorkloadQuery.Campaign;
 import io.loglake.bench.query.WorkloadQuery.Condition;
 import io.loglake.bench.query.WorkloadQuery.Range;
 import io.loglake.workload.EventGenerator;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,6 +69,26 @@ class OracleTest {
                 .mapToLong(row -> Long.parseLong(row.get(1)))
                 .sum())
         .isEqualTo(backfilledCount.get() + 1 + 777 + 3001);
+  }
+
+  @Test
+  void computesEqualFunnelsWhenARangeStartsWeeksBeforeTheFirstRow() {
+    List<Sample> samples =
+        Stream.of(4, 30)
+            .map(
+                days ->
+                    new Range(LIVE_START_MILLIS - Duration.ofDays(days).toMillis(), Range.OPEN, 0))
+            .map(range -> new WorkloadQuery.Funnel(range, List.of(1, 2, 5), 1, null, null))
+            .map(
+                query -> new Sample(query, 1, List.of(0L, 0L, 0L, 0L), MissingRows.NONE, List.of()))
+            .toList();
+
+    List<List<List<String>>> answers =
+        Oracle.computePart(DATASET, LIVE_START_MILLIS, samples, 0, 1).stream()
+            .map(answer -> Oracle.combineAnswers(samples.getFirst().query(), List.of(answer)))
+            .toList();
+
+    assertThat(answers.getLast()).hasSize(4).isEqualTo(answers.getFirst());
   }
 
   @ParameterizedTest

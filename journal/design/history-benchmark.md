@@ -1,0 +1,70 @@
+# Design of the history benchmark and the analysis class
+
+Every peak figure came from a table under three hours old whose scanned columns fit in memory. `bench history` runs the same job on 30 days with caches of 10% and 15%.
+The figures here are single runs on eight cores of a busy machine, with 10 to 30 million rows. They test the tool, not the product.
+
+## The files of 30 days
+
+| Option | Result |
+|---|---|
+| A fixed layout, as in `bench peak` (32-minute windows, late rows apart) | Not built. It is right at 2 million records/s, but at 116 to 3,900 the product never separates late rows. It would have hidden that. |
+| Level-0 files that the cluster compacts | Not built. It encodes each row three times, and the policy depends on file ages, so 30 days in 10 minutes give another layout. |
+| Replay on metadata (chosen) | 260,000 checkpoints go through `CompactionPolicy` and `BucketPartitioner` by way of `MergePreview`. Only the remaining files are written. |
+
+| Rows | Replay | Files | Mean time span of a level-2 file |
+|---|---|---|---|
+| 304 million | 5 s | 133 | 3.1 days |
+| 1.01 billion | 4 s | 396 | 2.9 days |
+| 10.1 billion | 26 s | 3,567 | 2.9 days |
+
+Writing 30 million rows took 13 s. The replay generates the time of every event, because one late row in a night's checkpoint decides with which files it merges.
+Sizes and the shares of bucket ranges come from samples. It models one writer, merges without duration and no cutting of an oversized hot bucket, and it has not been compared with a long real ingest.
+It follows new thresholds, groups and levels by itself. A new way to divide a merge's output, such as by day, must be added to `MergePreview.Merge`.
+
+## Clocks
+
+- Dashboards use `now()`, but the record clock stands still during the backfill. Filling the gap would make the rows depend on the times of all runs. Instead the lag is a constant in each text.
+  A sampled query also selects `now()`, from which the oracle computes the range.
+- A cycle in UTC would make "today" 20 hours in one run and 20 minutes in the next. Starting at the last 20:30 UTC would put the newest rows up to a day in the past, where a
+  product that protects today's rows would not find them. So the shop's time zone is the one in which it is 20:30. Only the UTC day boundaries vary, so the table has 30 to 31 days.
+- Sessions last three minutes, so a step in their rate reaches the record rate only after the warm-up. The peak therefore starts with sessions in progress, whose earlier events are omitted.
+- The first version added the lag to the start of "today". The oracle agreed, since both used one formula; a unit test of the range lengths found it.
+
+## Readings of the definition
+
+- 10,000 records/s arrive at every size. At 300 million rows that is 86 times the mean rate, and a run adds 7 million rows to a day of 10 million. `--ingest-rate` changes it.
+- `--scans` and the shares are means that include the bursts, so dashboards run at 0.75 and 2.25 times their mean. The estimate behind the floors added bursts to the nominal rate, which is 30% more scans.
+- Users scale with the rows. With 50 million users, few of 5 million sessions would be a return.
+- The backfill event adds a day that the table lacked, instead of a second copy. One source offset then tells the oracle which rows a snapshot has. The day is 15 days old, so that its absence barely changes the normal phase.
+
+## Overload
+
+| Load generator | Finished scans/s | Verified answers |
+|---|---|---|
+| Plain open loop: 100 scans/s, 200 lookups/s, 30 million rows | 0 of 5,973 in 60 s | 48, all lookups |
+| Abort a backlog of 30 s, then 16 scans at a time; same load | 0.1, because the lookups alone filled the cores | 72 |
+| The same at 60 scans/s, 20 lookups/s, 20 million rows, after the speed slices were merged | 14.5 | 223 |
+
+A limit from the start would be admission control that the product lacks. The guard acts only when p99 is far beyond every floor, and skipped scans count as infinite.
+
+## What the small runs showed
+
+- With all four events, 222 of 222 and 224 of 224 answers were right.
+- Resident cache bytes were 37% to 80% of the stored bytes under a limit of 10%.
+- 22% to 25% of uncached bytes were remote with four nodes, and 49% to 52% with five before ring placement; random placement gives 25% and 40%. A file of all buckets has no owner.
+- After a warm-up of only 20 s, three events had a lower p99 than the normal phase. Event ratios need the full warm-up.
+- In one run before the speed slices, nine dashboards from just after the return of a zone were unfinished 20 s later, while others took under 5 s. The cause is unknown. The one run after that merge had none.
+
+## The analysis class
+
+Window functions, joins of subqueries and percentiles would have doubled the syntax tree of the varied class and its interpreter, which cannot hold a week.
+The class is therefore seven templates over a profile's column roles. `bench peers` compares the answers with DuckDB's and with ClickHouse's, which uses arrays instead of windows.
+`bench history` has an oracle that sorts one user's events at a time. Ties are broken by the values that are output, and percentiles are binary fractions, so all systems agree exactly.
+
+| Profile, 4 million rows, 15 s of warm-up, before the speed slices | Over DuckDB | Over ClickHouse | Least, over the better peer |
+|---|---|---|---|
+| `reference` | 1.14x | 1.16x | sessions 0.41x |
+| `no-sessions` | 1.06x | 0.91x | retention 0.34x |
+| `visitors` | 1.09x | 1.00x | sessions 0.48x |
+
+ClickHouse's arrays cut sessions 3 to 7 times cheaper than DuckDB's windows. The reference profile spans under three hours, so its retention has one day unless `--history` is longer.
