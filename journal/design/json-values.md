@@ -26,4 +26,5 @@ The loss of the origin in `CASE` and `UNION` was later fixed; see [the independe
 own values always pass it, so no flag for mixed columns is needed; the cost is one more parse of each key. JSON that `UNION` or `CASE`
 converts to a map passes it too. A recursive query took its origins from the first term alone. Now the recursive term is bound again
 until no column's origin changes, at most twice for each column. Marking only the result was rejected: the term compares its own rows.
-Still lost: the origin of `m -> 'n' -> 0`, which returns a scalar itself. Keeping it would refuse numbers in nested arrays, which are exact.
+`m -> 'n' -> 0` returns a scalar itself. Keeping its origin would refuse numbers in nested arrays, which are exact, so the index fails for
+a scalar that spells a number or boolean. `m -> 'items' -> 0 ->> 'sku'` skips that check, since its result is NULL for any scalar.

@@ -14,7 +14,7 @@ final class MapComparisonTest {
   private static final String QUERY =
       """
       SELECT %s FROM (SELECT m, m::jsonb AS document, m -> 'n' AS entry
-        FROM (SELECT '{"n": 1, "b": true, "s": "a", "o": {"n": 2}}'::map<text, text> AS m) AS maps) AS t""";
+        FROM (SELECT '{"n": 1, "b": true, "s": "a", "a": [3, "4"], "o": {"n": 2}}'::map<text, text> AS m) AS maps) AS t""";
 
   private final SqlFixture fixture = new SqlFixture();
 
@@ -99,6 +99,10 @@ final class MapComparisonTest {
         "document -> 'n' = '1'",
         "document['n'] = '1'",
         "entry <> '1'",
+        "entry -> 0 = '1'",
+        "m -> 'b' -> -1 -> 0 = 'true'",
+        "coalesce(entry, document) -> 0 = '1'",
+        "(ARRAY[entry]::jsonb[])[1] = '1'",
         "entry #> '{}' = '1'",
         "document #> '{}' @> '{\"n\": 1}'",
         "(SELECT bool_or(value = '1') FROM jsonb_each(m))",
@@ -122,6 +126,9 @@ final class MapComparisonTest {
         "m #> '{o,n}' = '2'",
         "m -> 'o' -> 'n' = '2'",
         "entry::int = 1",
+        "m -> 'a' -> 0 = '3' AND m -> 'a' -> 1 = '\"4\"'",
+        "m -> 's' -> 0 = '\"a\"' AND entry -> 1 IS NULL AND entry ->> 0 = '1'",
+        "entry -> 0 ->> 'key' IS NULL AND entry -> 0 -> 'key' IS NULL",
         "m @> m",
         "(SELECT bool_or(value = '\"a\"') FROM jsonb_each(m))",
         "entry = entry AND document = document",

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class JsonFunctions {
   private static final long MAX_ELEMENT_PAIR_COUNT = 1_000_000;
   private static final Pattern INDEX_PATTERN = Pattern.compile("\\s*[+-]?\\d{1,9}");
+  private static final Pattern QUOTED_NUMBER_OR_BOOLEAN =
+      Pattern.compile("\"(true|false|-?(0|[1-9]\\d*)(\\.\\d+)?([eE][+-]?\\d+)?)\"");
 
   private JsonFunctions() {}
 
@@ -36,6 +38,9 @@ final class JsonFunctions {
         "jsonb_from_map_value(text) jsonb", row -> JsonText.convertMapValue(row.getText(0)));
     registry.addRows("jsonb_check_group_key(jsonb) jsonb", row -> checkGroupKey(row.getText(0)));
     registry.addRows("jsonb_check_map_value(jsonb) jsonb", row -> checkMapValue(row.getText(0)));
+    registry.addRows(
+        "jsonb_index_map_value(jsonb, integer) jsonb",
+        row -> findMapValueElement(row.getText(0), row.getInt(1)));
     registry.addRows(
         "jsonb_check_map(jsonb) jsonb",
         row -> {
@@ -128,6 +133,18 @@ final class JsonFunctions {
               .formatted(JsonText.getTypeName(json), json));
     }
     return json;
+  }
+
+  /** An index returns a scalar itself, so it fails for one whose JSON type the map has lost. */
+  private static @Nullable String findMapValueElement(String json, int index) {
+    String element = hasType(json, "object") ? null : findElement(json, index);
+    if (element != null && QUOTED_NUMBER_OR_BOOLEAN.matcher(json).matches()) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "A map holds its values as text, so an array index on its value %s is not supported: use ->> %d"
+              .formatted(json, index));
+    }
+    return element;
   }
 
   private static boolean hasType(String json, String typeName) {

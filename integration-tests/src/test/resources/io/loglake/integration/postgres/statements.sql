@@ -141,6 +141,8 @@ SELECT repeat('a', 64)::name -- refused
 SELECT (-1)::oid -- refused
 SELECT 'a'::char = 'a ' -- refused
 SELECT ARRAY['1.6 s']::interval(0)[] -- refused
+SELECT ARRAY[0, 'NaN', 1.5]::float8[], ARRAY[1, 'a', true, NULL]::text[], ARRAY[2.5, 2.5::float8]::int[]
+SELECT ARRAY[9007199254740993, 0.5::float8]::numeric[], ARRAY[DATE '2024-01-01', TIMESTAMP '2024-01-01 10:00']::text[]
 SELECT pg_typeof(nullif(day, count(*))), nullif(day, count(*)) << 31, to_hex(nullif(-day, 4294967295)), nullif(day, 3.0) / 2 FROM day_sales GROUP BY day ORDER BY day
 SELECT (n * 5e-324::float8)::text FROM generate_series(-300, 300) n
 SELECT k, avg(CASE WHEN n = 1 THEN k * 5e-324::float8 ELSE 0 END)::text FROM generate_series(-4, 4) k, generate_series(1, 6) n, generate_series(4, 6) c WHERE n <= c GROUP BY k, c ORDER BY k, c

@@ -8,6 +8,7 @@ import io.loglake.sql.parser.TypeNames;
 import io.loglake.sql.plan.DeclaredTypes;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 
 /** Binds casts and typed literals. */
@@ -25,7 +26,7 @@ final class CastBinder {
     Expression value = bindConversion(call);
     DeclaredTypes.Type type =
         switch (getTypeName(call).replace(TypeNames.TRY_PREFIX, "")) {
-          case "json", "jsonb" -> coercion.getDeclaredTypes().getType(value);
+          case "json", "jsonb", "json[]", "jsonb[]" -> coercion.getDeclaredTypes().getType(value);
           case "int2", "int2[]" -> DeclaredTypes.Type.SMALLINT;
 
           case String name when TypeNames.isSinglePrecision(name) -> DeclaredTypes.Type.REAL;
@@ -40,7 +41,7 @@ final class CastBinder {
     DataType type = TypeNames.resolveType(typeName);
 
     ObjectIdentifiers identifiers = new ObjectIdentifiers(expressions);
-    Expression value = expressions.bindExpression(call.operand(0));
+    Expression value = bindOperand(call, type);
     if (ObjectIdentifiers.isTextual(type)) {
       value = identifiers.formatName(value);
     }
@@ -59,6 +60,35 @@ final class CastBinder {
     }
     return NarrowTypes.applyLimits(
         coercion, coercion.castExpression(value, type.widenToMicros()), typeName);
+  }
+
+  /** The elements of {@code ARRAY[...]::type[]} are cast one by one, not to a common type first. */
+  private Expression bindOperand(SqlCall cast, DataType type) {
+    SqlNode operand = cast.operand(0);
+    if (!(operand instanceof SqlCall array
+        && array.getKind() == SqlKind.ARRAY_VALUE_CONSTRUCTOR
+        && array.operandCount() > 0
+        && type.widenToMicros().elementType() instanceof DataType elementType
+        && !elementType.isOidAlias()
+        && !getTypeName(cast).startsWith(TypeNames.TRY_PREFIX))) {
+      return expressions.bindExpression(operand);
+    }
+    ObjectIdentifiers identifiers = new ObjectIdentifiers(expressions);
+    return coercion.createCall(
+        "array",
+        expressions.bindExpressions(array.getOperandList()).stream()
+            .map(
+                value ->
+                    ObjectIdentifiers.isTextual(elementType)
+                        ? identifiers.formatName(value)
+                        : value)
+            // The constructor refuses a nested array, which must not become text.
+            .map(
+                value ->
+                    value.type().elementType() == null
+                        ? coercion.castExpression(value, elementType)
+                        : value)
+            .toList());
   }
 
   private Expression bindTryCast(Expression value, String typeName, SqlCall call) {

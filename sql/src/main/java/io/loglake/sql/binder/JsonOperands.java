@@ -24,6 +24,7 @@ final class JsonOperands {
           "json_extract_path_text",
           "jsonb_extract_path",
           "jsonb_extract_path_text");
+  private static final String MAP_INDEX_FUNCTION = "jsonb_index_map_value";
   private static final Set<String> EQUALITY_FUNCTIONS = Set.of("=", "<>", "in", "is_distinct_from");
 
   /** The functions that read JSON, or pass a value on without comparing it. */
@@ -164,6 +165,10 @@ final class JsonOperands {
     if (!origin.isFromMap()) {
       return result;
     }
+    if (result.type().equals(DataType.JSONB)
+        && result.arguments().getLast().type().equals(DataType.INTEGER)) {
+      return new Expression.Call(MAP_INDEX_FUNCTION, result.arguments(), result.type());
+    }
     int stepCount =
         ExpressionSimplifier.simplifyExpression(result.arguments().getLast())
                 instanceof Expression.Literal(List<?> steps, _)
@@ -180,6 +185,12 @@ final class JsonOperands {
   /** Binds {@code ->} or {@code ->>}, which read a map's entry without converting the map. */
   static Expression bindArrow(TypeCoercion coercion, String operator, List<Expression> operands) {
     Expression source = removeMapCast(operands.getFirst());
+    // No scalar has a field, so the JSON type of the element does not matter.
+    if (source instanceof Expression.Call call
+        && call.function().equals(MAP_INDEX_FUNCTION)
+        && operands.getLast().type().equals(DataType.VARCHAR)) {
+      source = new Expression.Call("->", call.arguments(), call.type());
+    }
     if (!source.type().equals(DataType.MAP)) {
       // As a path step, a JSON number is a key in an object and an index in an array.
       return coercion.isJsonNumber(operands.getLast())
@@ -188,7 +199,7 @@ final class JsonOperands {
               source,
               coercion.createCall(
                   "array", coercion.castExpression(operands.getLast(), DataType.VARCHAR)))
-          : coercion.createCall(operator, operands);
+          : coercion.createCall(operator, source, operands.getLast());
     }
     Expression value = coercion.createCall("element_at", source, operands.getLast());
     return operator.equals("->>")
