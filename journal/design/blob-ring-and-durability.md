@@ -42,3 +42,9 @@ The longer repair delay of an outage does not apply to an object below `blob.min
 
 No existing replica moves: a name without a bucket range keeps its rendezvous ranking. From six blob nodes on, manifests gain replicas, and their three
 old holders stay targets. Rows reach the ring when compaction or `DELETE` rewrites them. `RingPlacementTest` has holders that e72d234 computed.
+
+On separate processes, twice: e72d234 wrote 600,000 rows on six blob nodes. After the upgrade all old objects kept their holders, and each manifest had
+a fourth. Six million more rows made the ring stored. Adding three nodes changed the holders of 91 of 99 and 87 of 95 ring files. All of about 350 queries
+per run were right, and `verify` passed at each stage, also after a restore into an emptied catalog.
+
+**Not run:** blob nodes of both versions together, relayed blob calls on real processes (over 48 nodes), and a new measurement of the speed.
