@@ -8,6 +8,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 
 - [The catalog declares the replica count and the valid blob disks](design/blob-disk-admission.md)
 - [Blob placement, replica files and the RPC transport](design/blob-placement-and-transport.md)
+- [The ring is a hint (conflict 14 of the merge of 451359f)](design/blob-ring-and-durability.md)
 - [Catalog: proving that it is current and the only owner](design/catalog-ownership.md)
 - [Catalog: transport, reads and recovery](design/catalog-recovery.md)
 - [The control plane at 1,000 nodes: relays and fewer deltas](design/catalog-relays.md)
@@ -34,9 +35,9 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 
 ## Cache
 
+- [Memory limits in the merged cache](design/cache-memory-limits.md)
 - [Cache policy: cold loads, standby data, restarts and eviction](design/cache-policy.md)
 - [Capped caches on separate machines](design/capped-caches.md)
-- [Memory limits in the merged cache](design/cache-memory-limits.md)
 - [Cold starts, old files and rare columns](design/cold-start.md)
 - [Cache bytes and load time per row](design/column-layout.md)
 - [Derived columns](design/derived-columns.md)
@@ -69,6 +70,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Fan-out: the cost of a scan that grows with the node count](design/fan-out.md)
 - [One memory budget per process](design/memory-budget.md)
 - [Message overhead: packets and thread wake-ups](design/message-overhead.md)
+- [Memory limits and hedges in the merged query module](design/query-memory-after-the-merge.md)
 - [Deadlines and fairness](design/scheduling.md)
 - [Routing around slow nodes](design/slow-nodes.md)
 
@@ -76,12 +78,15 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 
 - [A transaction's DDL and rows are one catalog command](design/atomic-writes.md)
 - [Client listeners: threads, buffering and shutdown](design/client-listeners.md)
+- [When a cursor ends](design/cursor-lifetimes.md)
 - [Data tools and event functions](design/data-tools.md)
 - [DELETE selects row ids and rewrites their files](design/delete.md)
 - [Functions: matching PostgreSQL](design/function-semantics.md)
 - [The planner tells the console which columns are a funnel](design/funnel-chart-roles.md)
 - [JSON numbers, Iceberg schema ids and restricted time travel](design/http-and-iceberg-contracts.md)
 - [JSON values beside maps](design/json-values.md)
+- [`regclass` and its sibling types (TS1)](design/oid-aliases.md)
+- [Recomputed keys of grouping sets (TS2)](design/recomputed-group-keys.md)
 - [A relation with several readers is computed once, unless it is repeatable](design/repeated-relations.md)
 - [Resolve names and types before simplifying](design/resolve-before-simplify.md)
 - [Calcite parses; our own binder validates and plans](design/sql-planner.md)
@@ -94,13 +99,13 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 
 - [Baseline](design/baseline.md)
 - [Design of the peak benchmark](design/benchmark-design.md)
-- [Design of the history benchmark and the analysis class](design/history-benchmark.md)
 - [Row changes, views, cursors and grants, tested through clients](design/client-test-of-statements.md)
-- [When a cursor ends](design/cursor-lifetimes.md)
 - [The cost of all correctness fixes together](design/cost-of-fixes.md)
 - [Benchmarks of earlier commits](design/earlier-benchmarks.md)
+- [Design of the history benchmark and the analysis class](design/history-benchmark.md)
 - [History check with crashes of all Kafka nodes](design/history-check-kafka-crashes.md)
 - [History check with long faults](design/history-check-long-faults.md)
+- [Modules, packages and the time of the tests](design/modules-and-test-time.md)
 - [Open leads](design/open-leads.md)
 - [Independent promise check](design/promise-check.md)
 - [Suspected losses that are none](design/restore-and-clock-leads.md)

@@ -1,7 +1,7 @@
 # Merging 451359f
 
 451359f is one commit on 48cf409, with features and speed work. e72d234 continued from 48cf409 with bug fixes, some of them taken from 451359f.
-The features (slices F1 and F2) are merged. The speed work (S1 to S3) is not.
+The features (slices F1 and F2) were merged first, and the speed work (S1 to S3) once the known losses and wrong answers were fixed.
 
 ## The base
 
@@ -20,7 +20,7 @@ git cherry-pick -n "$(export GIT_INDEX_FILE=$(mktemp -u); git read-tree $BASE
   git reset -q 451359f -- PATH...; git commit-tree -p $BASE -m slice $(git write-tree))"
 ```
 
-Where both sides fix a bug, main's fix stays. Never take a whole file that main has changed. In the modules of F1 and F2, take single hunks of `git diff $BASE 451359f`.
+Where both sides fix a bug, main's fix stays. Never take a whole file that main has changed. For a module that is already merged, take single hunks of `git diff $BASE 451359f`.
 
 ## Merged
 
@@ -28,6 +28,11 @@ Where both sides fix a bug, main's fix stays. Never take a whole file that main 
 |---|---|---|
 | F1 | core, catalog, ingest, compaction, s3 | File changes for rows, renames, dropped columns, `PATH` columns, tables without a topic, `kafka_start`, `round_decimals`, erasure from Kafka |
 | F2 | engine, sql, server, iceberg | `INSERT`, `DELETE`, `TRUNCATE`, `CREATE TABLE AS`, views, grants, cursors, `COPY`, JSON, recursive queries, funnel modes, console history; deletions in `bench faults` |
+| S1 | format, cache, scan, slices; parts of engine, sql and compaction | Secondary indexes, derived columns, general kernels, inlined joins, erasure from caches |
+| S2 | rpc, blob | Ring placement, local reads, relays, message coalescing |
+| S3 | query, bench, workload, cli; parts of catalog and server | Routing around slow nodes, scheduling, warm-up, table profiles and varied queries |
+
+`cache`, `scan` and `query` do not compile apart, so S1 and the `query` part of S3 were joined on one branch. The plan had them in sequence.
 
 ## Semantic conflicts
 
@@ -35,7 +40,7 @@ Git shows these as trivial hunks or not at all.
 
 | Conflict | Resolution |
 |---|---|
-| Both sides used the same RPC names and compatibility version for different payloads | `query.run_task.v5`, `query.run_group_task.v4`, `COMPATIBILITY_VERSION` 2. Raise them again when a slice changes a payload, such as `QueryContext.Counter`. |
+| Both sides used the same RPC names and compatibility version for different payloads | Raised with the features and again with the speed work: `query.run_task.v6`, `query.run_group_task.v5`, `COMPATIBILITY_VERSION` 3. |
 | Both rewrote `computeParsingFingerprint` | Main's `fieldCount * 16`, plus terms that are 0 for every table of e72d234. |
 | Copies of `Column`, `UserAccount` and `TableState` dropped the other side's fields | They keep both sets. Users are stored in format 2. |
 | Two JSON models | A type domain for JSON; `real`, `smallint` and `char` stay declared types ([json-values.md](json-values.md)). |
@@ -46,10 +51,11 @@ Git shows these as trivial hunks or not at all.
 | `TableVerifier`; `TRUNCATE` lists no files | It accepts partition -1 and reused offsets. `TableUpdate` treats a truncation as removing all files, like a drop. |
 | Grants found users by name | They use main's user identities, also in HTTP, Iceberg and S3. A `REVOKE` fences a running commit. |
 | Cursors and `COPY` bypassed cancellation, idle timeouts and response limits | They use `OpenQueries` and `BackendWriter.writeRowMessage`. |
-| Main's fixes are in classes that 451359f moved | Done for compaction's `MergeCandidates`; the rest is listed under S1 and S3. |
-| Kernels ignore funnel modes | `FunnelKernel` and `FunnelBounds` decline a call with modes. |
-| Erasure from caches is in `cache` | The manual promises no time for caches. |
-| `MemoryPool.setCapacityBytes`; ring placement | Open: S3 and S2. |
+| Main's fixes are in classes that 451359f moved | Written again there, and extended to its new paths: result memory, splitting of wide text, inlining limits, corrupt responses ([cache-memory-limits.md](cache-memory-limits.md)). The `CodeFilters` race and `Condition`'s digest have no counterpart in the new design. |
+| Kernels ignored funnel modes | They declined such calls until S1, whose kernel runs them. |
+| Erasure from caches is in `cache` | Merged with S1; until then the manual promised no time. |
+| `MemoryPool.setCapacityBytes` against fixed shares | The limits follow the capacity ([query-memory-after-the-merge.md](query-memory-after-the-merge.md)). |
+| Ring placement against catch-up and repair | [blob-ring-and-durability.md](blob-ring-and-durability.md) |
 
 ## Left out for good
 
@@ -57,60 +63,25 @@ Git shows these as trivial hunks or not at all.
 - Replaced by the transaction command: `ChangeFiles`, `WriteCommit`, `Leadership.isStatementBackupDue`, and the rewriting of `kafka_start`.
 - Main has its own: log rotation and `NodeLauncher`'s `.out` file, the console's cancellation, timeouts and time parsing, `isRetentionUnchanged`, `CompactionService.peerMillis`.
 - The rename of `Segment` to `IngestSegment`, and `CompactionPlanner.MAX_LOGGED_CAUSE_LENGTH`.
+- Where both sides had a limit, main's stays: withheld rows, broadcast size, and the blob reserve, which a last replica may use (so `leavesSpaceForNewObjectsWhenRepairing` is not taken).
 
-## Deferred
+## Bugs of the speed work
 
-Only the engine and planner parts have a commit to revert. The order is S1 and S2, then S3.
+Found while main's rules were applied to its code. Each is fixed and has a test.
 
-### S1: format, cache, scan, slices
+| Class | Bug |
+|---|---|
+| `HashedValues` | Equal but not identical group values (0 and -0, `1 month` and `30 days`) replaced each other across groups. The kernel now declines on meeting such a pair. |
+| `ConditionalAggregates` | It moved a failing subquery column out of its guard, and lost `ELSE 0` beside -0. |
+| `SemiJoins` | It replaced a right key by an equal but not identical left one. |
+| `CoveringKernel`, the funnel kernel | Results were released from the memory account before they were read. The plan's "never calls `reserveMemory`" was misleading: kernel state was accounted. |
+| `ValueSearch` | It fetched a run of wide rows in one request of 36 MB. |
 
-- Revert f769e1ba: `JoinInliner`, `SemiJoins`, `LookupNode`, `DistinctCountFusion`, `DistinctLongCount`, `DistinctTextCount`, `DistinctPairs`, `ConditionalAggregates`, `BatchCodec.tryEncode`,
-  the `split_part` kernel, `Batches.encodeSmallText`, `Literal.equals`, the hash table changes, and `QueryContext`'s counters and `isCostly`. `FunctionCatalog` has changed since. Adapt `Fragmenter`.
-- compaction: `MergeRunner.tryCopyInput` (`IndexRebuilder`); `CompactionPolicy.planSingleFileRewrite` and `computeMergeThreshold`, each with a method of `CompactionPolicyTest`.
-- server: `ResourcePlan`'s memory budget and JVM options. sql: `ExplainReport`'s `pages` and `Path:` output.
-- `cache.erasure_interval`, `CacheErasureTest`, the setting in `FaultCluster`, and the time for caches in changing-rows.md.
-- Tests: `ConditionalAggregateTest`, `PruningTest`, and the `Path:` assertions of `CatalogBrowsingTest` and `TimeZoneClientsTest`.
-- Remove the mode check of `FunnelKernel`. Keep `format`'s `RowInsertion`, which `INSERT` and import share.
-
-The `scan` of 451359f never calls `reserveMemory`. These fixes of main must be written again in its moved or new classes:
-
-| Commits | Main's classes | Test |
-|---|---|---|
-| 88feae19, 260d24cf | `AggregateKernel`, `FunnelKernel`, `CoveringKernel`, `ResultMemory` | `KernelMemoryTest` |
-| ac683287, 4f9a67e5, 61e4c6aa, 7f8389af, fd3a87c6 | `RowStream`, `ExpressionFilter`, `SegmentBuilder`, `FunnelHistogram` | `KernelFallbackTest` |
-| 61693179, a24102ad, c9412ea1, 86bbc1f4, 9519fdb4, 5e1c8d60 | `SegmentLoader`, `StoredDictionary`, `CodeFilters`, `Condition` | `GrowingDictionaryTest` |
-| 28c11ba8 | `FileReaders`; also apply it to `StreamedColumn` and `ValueSearch` | `CorruptResponseTest` |
-| 205224e3, 0901b25b, 52140082 | `KeyVariants`, interval sums; check the new grouping and top-N paths | `EqualKeysTest` |
-
-### S2: rpc, blob
-
-- Start from main's `blob`. Ring placement follows a property that `LayoutMaintainer` writes, and gives manifests up to 15 replicas. Catch-up, repair and
-  [disk admission](blob-disk-admission.md) were written for three targets that depend only on membership.
-- core: `AbsenceTracker`, `BucketRing` and its test, `BucketPaths`, `BackgroundSlowdown`, `Membership.findPropertyValue` and `Catalog`'s override, `ObjectStore.isLocal` (also in `ForwardingObjectStore`), `MANIFEST_SUFFIX`, `DataFile.withPath`.
-- `BucketPaths` in `CheckpointWriter`, `CompactionJob`, `MergeWorker`, `MergeTask.createDeletion`, and the paths of `RowInsertion`, now also for imports.
-- `RelayingRpcClient` in `ClusterConnection`, `withRelay` in `ClusterSessions`, `attachLocalService` in `Node`.
-
-### S3: query, bench, workload, cli, bin, pom.xml, scripts
-
-- `QueryService` calls `MemoryPool.setCapacityBytes`, but main's shares assume a fixed capacity (`StatementMemoryTest`, `PostgresServerTest`).
-- Write 09a08a89 and 5e9c6bc7 again: `WorkerRouter`, `LayoutService`, inline replies (`QueryLifecycleTest`, `LayoutServiceTest`). Remove the mode check of `FunnelBounds`.
-- `PlanExecutor.Request.sessionId` (81565f49); `Futures.startCancelable` and `FuturesTest`; `LayoutMaintainer`.
-- catalog: `SettledFiles`, `ManifestStore.listFiles`, `ManifestReference.visitLiveFiles` and their use in `TableState` (`ManifestStoreTest`); hedging in `QuorumReader` (`QuorumReaderTest`).
-- compaction: `BackgroundSlowdown` in `CompactionJob`, `CompactionPlanner` and `JobPlan.getMaxRunningTaskCount` (`runsTwoTasksOfAFinalMergeAtATimeWhileScansAreSlow`).
-- server: the `warmup` package and its test; `server.warm_up_timeout` in `Node`, `LocalCluster`, `SecureServerTest` and `ErasureTest`; `ArchitectureTest`'s dependency on `format` and `cache`.
-- `BlobMinorityTest`, and its promise in guarantees.md that cached and new rows stay queryable while all replicas of a file are down.
-- The bench plugin (`CommandPlugin`, `lib/bench`, `ReleaseTest`), table profiles, varied queries (`PeakBenchmarkTest`), and the slow-node benchmark.
-
-### Documents
-
-Each slice takes its hunks of architecture, benchmark-tools, benchmarks, blob-service, cache, catalog, compaction, configuration, funnels ("Execution"), guarantees, operations,
-scan-kernels, sizing, sql and storage-format in `docs/`, and of the `peak-*` images. The pages aggregates, pruning and glossary are absent.
-`git diff --name-only --diff-filter=A HEAD 451359f -- journal` lists the absent journal files; general-funnel-kernel.md also has the design of the merged funnel modes.
-The journal files benchmark-design, fan-out, lookups and promise-check lack sections.
+A first attempt measured text through `SegmentReader`, which reopened a streamed column and so loaded it early.
 
 ## Review of the result
 
-Every line that either side had added over the base was searched in the merged tree, and the absent ones in the modules of F1 and F2 were read.
+After F2, every line that either side had added over the base was searched in the merged tree, and the absent ones in the modules of F1 and F2 were read.
 41 test method names of e72d234 are gone; each was renamed, replaced or deleted with its code on purpose.
 
 One fix had been lost, because no test guarded it. e72d234 counted and reserved the digits of all numbers in a cast to `jsonb`; `JsonText` limited each container by itself.
