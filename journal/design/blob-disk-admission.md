@@ -103,8 +103,13 @@ the number of nodes, and it already read all manifests and ranked all nodes for 
 | Admit a disk once no peer reports an unavailable file of its share | Nobody checks a file whose three targets have not started yet. |
 | Copy every under-replicated file, as a pending disk does | The second node of a cold start would copy all of the first. Outside its share, an unreachable target counts as a holder. |
 
-**Cost in availability.** A node that *starts* while any file is unavailable is not ready, and after a cold start with three dead nodes ingest waits
-for one of them or for the override. That state cannot be told from K3. Running nodes are not affected. A lookup response names the paths whose loss
-its disk has accepted, so nodes that did not need the override under the old rule do not need it after an upgrade.
+**Cost in availability.** After a cold start of all blob nodes with three dead ones, ingest waits for one of those or for the override. That state
+cannot be told from K3. The first version also kept a single restarted node from being ready during such an outage. Now a recorded disk ignores a file whose
+targets are all down if a live peer is admitted (`nodesRestartInTurnWhileAllTargetsOfAnObjectAreDown`). So a rolled-back disk is still ready without a
+handoff replica if all three targets and the other holders are down. A lookup response names the paths whose loss its disk has accepted, so nodes that
+did not need the override under the old rule do not need it after an upgrade.
+
+**Cost of a start** (computed, not measured). Per million files: a million local file lookups, and three million remote ones in 500 sequential batches,
+about 250 MB of requests. No disk can skip it, because a copy of a disk has the same state file as the original.
 
 **No fix.** Disk copies that hold every file of the catalog are valid disks. Returning to the originals later is then a rollback of all disks.

@@ -79,13 +79,25 @@ record MissingReplicas(
       SetMultimap<String, NodeInfo> holders = census.findHolders(batch, minCount);
       for (String path : batch) {
         if (!holders.containsKey(path)) {
-          unavailablePaths.add(path);
+          if (!isInOutage(path)) {
+            unavailablePaths.add(path);
+          }
         } else if (holders.get(path).size() < minCount
             && needsCopy(path, holders.get(path).size())) {
           underReplicatedPaths.add(path);
         }
       }
       batch.clear();
+    }
+
+    /**
+     * Returns whether {@code path} is unavailable only because its targets are down. An admitted
+     * peer rules out that all disks were rolled back.
+     */
+    private boolean isInOutage(String path) {
+      return !isPending
+          && census.hasAdmittedNode()
+          && placement.selectTargets(path, _ -> true).stream().allMatch(census::isUnreachable);
     }
 
     /**

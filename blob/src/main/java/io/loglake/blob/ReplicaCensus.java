@@ -28,6 +28,7 @@ final class ReplicaCensus {
   private final RpcClient client;
   private final Set<NodeInfo> silentNodes = new HashSet<>();
   private final Set<String> lostPaths = new HashSet<>();
+  private boolean hasAdmittedNode;
 
   ReplicaCensus(Placement placement, RpcClient client) {
     this.placement = placement.createSnapshot();
@@ -58,6 +59,11 @@ final class ReplicaCensus {
     return node.state() == NodeInfo.State.DOWN || silentNodes.contains(node);
   }
 
+  /** Returns whether a node with an admitted disk has answered. */
+  boolean hasAdmittedNode() {
+    return hasAdmittedNode;
+  }
+
   boolean hasUnreachableNode() {
     return placement.getNodes().stream().anyMatch(this::isUnreachable);
   }
@@ -76,6 +82,7 @@ final class ReplicaCensus {
         silentNodes.add(node);
         continue;
       }
+      hasAdmittedNode |= !response.isUnverified();
       lostPaths.addAll(Objects.requireNonNullElse(response.lostPaths(), List.of()));
       List<String> nodePaths = pathsByNode.get(node);
       for (int index = 0; index < nodePaths.size(); index++) {

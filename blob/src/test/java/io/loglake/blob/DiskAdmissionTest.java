@@ -151,6 +151,23 @@ class DiskAdmissionTest {
   }
 
   @Test
+  void nodesRestartInTurnWhileAllTargetsOfAnObjectAreDown() {
+    cluster.settings.put("blob.repair_delay", "1h");
+    startWithObject(5);
+    int[] ranking = cluster.rankNodes("a");
+    cluster.stopNodes(ranking[0], ranking[1], ranking[2]);
+
+    for (int index : List.of(ranking[3], ranking[4])) {
+      cluster.stopNodes(index);
+      cluster.startNode(index);
+      cluster.waitUntilReady();
+    }
+
+    cluster.commitObject("b");
+    assertThat(cluster.listHolders("b")).hasSize(2);
+  }
+
+  @Test
   void restartedNodeDoesNotWaitForALossThatAPeerHasAccepted() throws Exception {
     cluster.settings.put("blob.repair_delay", "1h");
     startWithObject(4);
