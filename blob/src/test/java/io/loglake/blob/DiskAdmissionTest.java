@@ -9,6 +9,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -265,6 +266,24 @@ class DiskAdmissionTest {
     BlobService service = cluster.getService(ranking[3]);
     waitUntil(
         () -> service.findWaitReason().map(reason -> reason.contains("paths=[b]")).orElse(true));
+    assertThat(service.findWaitReason()).isPresent();
+  }
+
+  @Test
+  @ExpectedFailure("N174")
+  void rolledBackDiskWaitsForAHandoffReplicaWhileAllTargetsAreDown() throws Exception {
+    cluster.settings.put("blob.repair_delay", "1h");
+    startWithObject(7);
+    int[] ranking = cluster.rankNodes("b");
+    commitWithHandoff("b", 3);
+    cluster.stopNodes(IntStream.of(ranking).limit(6).toArray());
+    Files.delete(cluster.getReplicaFile(ranking[3], "b"));
+
+    cluster.startNode(ranking[3]);
+
+    BlobService service = cluster.getService(ranking[3]);
+    waitUntil(
+        () -> service.findWaitReason().map(reason -> reason.contains("downNodeIds")).orElse(true));
     assertThat(service.findWaitReason()).isPresent();
   }
 
