@@ -59,6 +59,9 @@ final class ReplicaBackfill implements AutoCloseable {
   /** False if the catalog named no object, as before a restore. */
   private boolean isVerifiedByCatalog;
 
+  /** The result of the previous check. */
+  private Set<String> unavailablePaths = Set.of();
+
   ReplicaBackfill(
       BlobDisk disk,
       DiskAdmission admission,
@@ -158,8 +161,11 @@ final class ReplicaBackfill implements AutoCloseable {
   private boolean admitDisk() throws IOException, InterruptedException {
     boolean isPending = isDiskPending();
     MissingReplicas missing = admission.findMissingReplicas(isPending);
-    lacksUnavailableObject = !missing.unavailablePaths().isEmpty();
-    if (!isPending && !lacksUnavailableObject) {
+    // A backup can be superseded and deleted during a check, so only a repeated result is reported.
+    lacksUnavailableObject =
+        missing.unavailablePaths().stream().anyMatch(unavailablePaths::contains);
+    unavailablePaths = missing.unavailablePaths();
+    if (!isPending && unavailablePaths.isEmpty()) {
       // Writes need not wait for the copies of a disk that the catalog already records.
       admission.markAdmitted();
     }
@@ -174,7 +180,9 @@ final class ReplicaBackfill implements AutoCloseable {
                   : fetchUnlessFull(path));
     }
     if (lacksUnavailableObject) {
-      reportUnavailableObjects(missing.unavailablePaths());
+      reportUnavailableObjects(unavailablePaths);
+    }
+    if (!unavailablePaths.isEmpty()) {
       return false;
     }
     admission.markAdmitted();

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,6 +112,28 @@ class DiskAdmissionTest {
     cluster.startNodes(3);
     cluster.waitUntilReady();
     cluster.commitObject("b");
+  }
+
+  @Test
+  void reportsNoDataLossForABackupThatIsSupersededDuringTheCheck() throws Exception {
+    startWithObject(3);
+    cluster.waitUntilReady();
+    cluster.stopNodes(0);
+    var service = new CompletableFuture<BlobService>();
+    List<String> waitReasons = new CopyOnWriteArrayList<>();
+    cluster.catalog.backupPathSource =
+        visitor -> {
+          waitReasons.add(service.join().findWaitReason().orElse(""));
+          if (waitReasons.size() < 3) {
+            visitor.accept("deleted-backup-" + waitReasons.size());
+          }
+        };
+
+    cluster.startNode(0);
+    service.complete(cluster.getService(0));
+    cluster.waitUntilReady();
+
+    assertThat(waitReasons).hasSize(3).containsOnly("it checks its replicas");
   }
 
   @Test

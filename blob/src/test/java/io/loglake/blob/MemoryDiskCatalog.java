@@ -14,8 +14,12 @@ final class MemoryDiskCatalog implements DiskCatalog {
 
   final Map<String, String> properties = new ConcurrentHashMap<>();
 
+  /** Runs in each check of the required paths, and may pass a further path to its visitor. */
+  volatile Consumer<Consumer<String>> backupPathSource = _ -> {};
+
   @Override
   public Set<String> visitRequiredPaths(Consumer<String> visitor) {
+    backupPathSource.accept(visitor);
     requiredPaths.forEach(visitor);
     return Set.of();
   }
