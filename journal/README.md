@@ -26,6 +26,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 
 - [Checkpoints: one packed file, every 10 seconds, without a barrier](design/checkpoints.md)
 - [An import commits its own files (rule 4)](design/import-commits-its-own-files.md)
+- [What secondary indexes cost ingest](design/ingest-cost-of-indexes.md)
 - [Exactly-once import](design/import.md)
 - [The writer's hot path](design/ingest-hot-path.md)
 - [A Kafka disk is unverified until something outside it confirms it](design/kafka-disk-verification.md)
