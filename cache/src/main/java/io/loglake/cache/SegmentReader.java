@@ -20,7 +20,6 @@ import io.loglake.cache.segment.IndexCosts;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.cache.shard.FileSet;
-import io.loglake.cache.shard.ShardMaintenance;
 import io.loglake.cache.source.PageDecoder;
 import io.loglake.cache.source.SourceRows;
 import io.loglake.cache.source.StreamedColumn;
@@ -261,13 +260,6 @@ public final class SegmentReader implements AutoCloseable {
         || table.blocks.shouldBuildIndex(segment.getBlocks(), codecs.qualifyKey(blockKey));
   }
 
-  /** Returns whether the segment will be merged with the next file that a writer commits. */
-  public boolean isShortLived() {
-    return segment.getFiles().getFirst().level() == 0
-        && segment.getEstimatedRowCount()
-            <= Math.min(ShardMaintenance.MIN_SEGMENT_ROWS, table.segmentRows / 4);
-  }
-
   /** Returns whether the block {@code blockKey} is cached, without counting a request. */
   public boolean hasBlock(BlockKey blockKey) {
     return segment.getBlocks().contains(codecs.qualifyKey(blockKey));
@@ -411,7 +403,9 @@ public final class SegmentReader implements AutoCloseable {
     List<CachedColumn> inputs = derived.getInputs().stream().map(this::getColumn).toList();
     List<Batch> batches =
         Lists.transform(
-            getRuns().splitRows(DERIVED_BATCH_ROWS),
+            getRuns().splitRows(DERIVED_BATCH_ROWS).stream()
+                .flatMap(rows -> splitByTextBytes(rows, derived.getInputs()).stream())
+                .toList(),
             rows ->
                 new Batch(
                     inputs.stream().map(input -> input.readValues(rows)).toList(),

@@ -2,12 +2,17 @@ package io.loglake.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.cache.SegmentReader;
+import io.loglake.cache.TableCache;
+import io.loglake.cache.derived.Derivation;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.memory.SimpleQueryContext;
@@ -20,8 +25,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -142,6 +150,66 @@ class DerivedColumnTest {
             List.of(Plans.call("element_at", plans.column("attributes"), Plans.text("token"))));
 
     assertThat(executeAndCompare(plan).getCount(Counter.PATH_ROWS)).isEqualTo(1);
+  }
+
+  @Test
+  void derivesFromCachedWideTextInBoundedBatches() {
+    table.appendRows(
+        Vectors.createBatch(
+            SCHEMA.columns().stream().map(Column::type).toList(),
+            LongStream.range(rowCount, rowCount + 200)
+                .mapToObj(
+                    row ->
+                        List.<Object>of(
+                            7L, row, row + "x".repeat(100_000), Map.of(), 0L, 0L, row, 0L))
+                .toList()));
+    TableCache cache = table.service.getCache().getTable(table.getSnapshot());
+    Column url = SCHEMA.getColumn(16);
+    AtomicLong maxInputBytes = new AtomicLong();
+    Column derived = cache.findDerivedColumn(new MeasuringDerivation(List.of(url), maxInputBytes));
+
+    for (SegmentReader reader :
+        cache
+            .getView(table.getSnapshot(), SHARDS.getFirst())
+            .openReaders(List.of(url), TimeRange.ALL, table.createReadContext())) {
+      try (reader) {
+        reader.acquireBlocks(List.of(url, derived));
+      }
+    }
+
+    assertThat(maxInputBytes.get()).isBetween(100_000L, 8L << 20);
+  }
+
+  /** Returns its input, and records the size of the largest batch. */
+  private record MeasuringDerivation(List<Column> inputs, AtomicLong maxInputBytes)
+      implements Derivation {
+    @Override
+    public DataType type() {
+      return DataType.VARCHAR;
+    }
+
+    @Override
+    public long estimateHeapBytes() {
+      return 0;
+    }
+
+    @Override
+    public boolean isPartOfInput() {
+      return false;
+    }
+
+    @Override
+    public @Nullable String findMapKey() {
+      return null;
+    }
+
+    @Override
+    public Function<Batch, ColumnVector> createFunction() {
+      return batch -> {
+        maxInputBytes.accumulateAndGet(batch.getSizeBytes(), Math::max);
+        return batch.columns().getFirst();
+      };
+    }
   }
 
   private Expression createListTest(long start, int literalCount) {
