@@ -12,9 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -44,6 +47,7 @@ public final class LogWitness {
   private final Path runIdFile;
   private final LogDirectory logDirectory;
   private final Map<TopicIdPartition, Entry> entries = new HashMap<>();
+  private final Set<UnifiedLog> deletedLogs = Collections.newSetFromMap(new WeakHashMap<>());
   private @Nullable RandomAccessFile file;
 
   /** {@code leaderEpoch} is that of the last record, or -1 if it was trimmed. */
@@ -132,10 +136,12 @@ public final class LogWitness {
 
   /** Must be called after an append or a truncation, before another node learns of it. */
   public synchronized void recordLogEnd(UnifiedLog log) {
+    if (deletedLogs.contains(log)) {
+      return;
+    }
     long nextOffset = log.logEndOffset();
     writeEntry(
-        new TopicIdPartition(
-            log.topicId().orElse(Uuid.ZERO_UUID), log.topicPartition().partition()),
+        getPartitionId(log),
         new RecordedEnd(
             log.leaderEpochCache().epochForOffset(nextOffset - 1).orElse(-1), nextOffset));
   }
@@ -146,8 +152,15 @@ public final class LogWitness {
         new TopicIdPartition(Uuid.METADATA_TOPIC_ID, 0), new RecordedEnd(leaderEpoch, nextOffset));
   }
 
-  public synchronized void recordDeletion(Uuid topicId, int partition) {
-    writeEntry(new TopicIdPartition(topicId, partition), new RecordedEnd(-1, 0));
+  /** Later ends of {@code log} are ignored, because fetches continue until Kafka has deleted it. */
+  public synchronized void recordDeletion(UnifiedLog log) {
+    deletedLogs.add(log);
+    writeEntry(getPartitionId(log), new RecordedEnd(-1, 0));
+  }
+
+  private static TopicIdPartition getPartitionId(UnifiedLog log) {
+    return new TopicIdPartition(
+        log.topicId().orElse(Uuid.ZERO_UUID), log.topicPartition().partition());
   }
 
   private void writeEntry(TopicIdPartition partition, RecordedEnd end) {

@@ -107,7 +107,10 @@ public final class ValidatingReplicaManager extends ReplicaManager {
   @Override
   public void applyDelta(TopicsDelta delta, MetadataImage image) {
     for (TopicPartition deleted : delta.localChanges(localBrokerId()).deletes()) {
-      witness.recordDeletion(delta.image().getTopic(deleted.topic()).id(), deleted.partition());
+      Option<UnifiedLog> log = localLog(deleted);
+      if (log.isDefined()) {
+        witness.recordDeletion(log.get());
+      }
     }
     super.applyDelta(delta, image);
   }
