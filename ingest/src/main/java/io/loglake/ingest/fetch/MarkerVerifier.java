@@ -69,9 +69,16 @@ final class MarkerVerifier {
       resultConsumer.accept(
           new FetchResult.AwaitingMarker(data.partitionIndex(), markers.getEndOffset()));
     } else if (validated.error() instanceof String cause) {
+      if (HeaderProbe.listHeaders(records).stream()
+          .anyMatch(header -> header.baseOffset() < search.offset())) {
+        // Kafka may have truncated the indexed range, whose end is then within a new batch.
+        markers.clearMarkers();
+      }
       failures.switchReplica(cursor, node, cause);
     } else if (data.highWatermark() > search.offset() && data.errorCode() == Errors.NONE.code()) {
       failures.handleEmptyResponse(cursor, node, records.sizeInBytes() > 0);
+      // Another fetch at the position would consume the read quota for which the search waits.
+      cursor.pendingProbe = search;
     } else {
       markers.clearMarkers();
       failures.switchReplica(

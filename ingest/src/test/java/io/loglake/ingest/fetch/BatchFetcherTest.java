@@ -595,7 +595,7 @@ class BatchFetcherTest {
         .batches().stream().map(batch -> batch.header().baseOffset()).toList();
   }
 
-  private static FetchResult waitForResult(BatchFetcher fetcher, Predicate<FetchResult> filter) {
+  static FetchResult waitForResult(BatchFetcher fetcher, Predicate<FetchResult> filter) {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
       for (FetchResult result : fetcher.pollResults(Duration.ofMillis(10), () -> true)) {

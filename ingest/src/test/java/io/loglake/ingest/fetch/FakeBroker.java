@@ -35,7 +35,7 @@ import org.apache.kafka.common.utils.Utils;
 final class FakeBroker implements AutoCloseable {
   static final String TOPIC = "events";
   private static final String HOST = "127.0.0.1";
-  private static final int MAX_RESPONSE_BATCH_COUNT = 3;
+  static final int MAX_RESPONSE_BATCH_COUNT = 3;
 
   volatile List<RecordBatch> log = List.of();
   volatile long logStartOffset;
