@@ -62,6 +62,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Lookups: latency beside scans, and CPU time](design/lookups.md)
 - [The CPU cost of a scan at peak](design/peak-scan-cost.md)
 - [Scan kernels: runs, batched misses and a span index](design/scan-kernels.md)
+- [The merged scan path against independent oracles](design/scan-comparison.md)
 - [Top lists over millions of groups](design/top-groups.md)
 
 ## Distributed execution
