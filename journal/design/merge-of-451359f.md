@@ -87,3 +87,37 @@ After F2, every line that either side had added over the base was searched in th
 One fix had been lost, because no test guarded it. e72d234 counted and reserved the digits of all numbers in a cast to `jsonb`; `JsonText` limited each container by itself.
 2.8 MB of nested arrays of `1e900` exhausted a heap of 400 MB, where e72d234 refused them. The limit now covers the whole value (`JsonTextTest`).
 Main's tests therefore do not prove that a slice keeps main's fixes: compare the lines too.
+
+### After the speed work and the restructuring
+
+The search was repeated at 916eebb3, ignoring paths, imports, modifiers, whitespace and lines under 8 characters. A line counts as present if any file has it,
+so the search misses a lost line that also occurs elsewhere.
+
+| Side | Added lines | Absent: product, tests, other | Added test methods | Absent names |
+|---|---|---|---|---|
+| f62f3389, before S1 | 41,396 | 893, 138, 227 | 777 | 3, replaced with their code |
+| 451359f | 37,610 | 1,529, 128, 383 | 261 | 9: five renamed or replaced, three kept without `RESTORE`, one left out above |
+
+The absent Java lines other than comments were read, and the doubtful ones traced to their counterparts. No fix, feature or test was found lost.
+The ported tests are as strict as before. A search for unused declarations and repeated blocks found only `SegmentReader.isShortLived`, now removed.
+451359f's measured results and charts for `benchmarks.md` were not in the manual.
+
+One new path lacked main's text limit: a column derived from cached inputs read 4,096 rows or more at once, whatever their width.
+It now divides them by text bytes (`DerivedColumnTest`, which saw a batch of 20 MB before). Attempts to end a node through it failed.
+
+Two query nodes of 1.0, 1.4 or 3.4 GiB then ran from the release archive, on a heavily loaded machine. One table had 10 million rows, 7 million of them with one key; others had rows of 800 KB.
+No node exited, and the memory accounts returned to 0. The 15 answers that were compared with DuckDB's were equal.
+
+| Trial | Result |
+|---|---|
+| Up to 24 clients: cold scans of the hot key, exchanges, joins, cohorts, top lists, distinct counts, wide text; also with a `MEMORY LIMIT` of 16 MiB | An answer, `53000`, `53200` or the 30 s timeout. A node of 1 GiB peaked at 908 MiB resident. |
+| 571 queries with a cancellation or a timeout within 1.5 s | Those that it interrupted ended within 0.6 s. |
+| 1,016 lookups while a query node or a blob node was paused | All right, within 0.9 s |
+| SIGTERM before and during the warm-up | Exit within 0.3 s |
+| `DELETE`, then SIGKILL and a restart of the query nodes, with an erasure interval of 10 s | The value left both cache manifests within a minute. They hold dictionaries in Base64, so a plain search finds nothing. |
+| `loglake demo` on 2 cores | 2.1 GiB resident; all 480,524 records saved |
+
+Not followed up, and not compared with e72d234:
+
+- 24 concurrent cold lookups, each with another key list that included one key with 190 MB of text, all reached the timeout on nodes of 1.4 GiB, with a nearly full heap. Builds for lookups reserve no `LoadMemory`.
+- `count(DISTINCT)` over 1 GB of text spilled, and did not finish in 30 s there.
