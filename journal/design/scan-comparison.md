@@ -14,7 +14,7 @@ separate funnel implementation in C, on three query nodes. It found **no wrong a
 
 | Check | Size |
 |---|---|
-| Generated aggregates, top lists, joins, cohorts, searches and funnels, in five zones, four times each | About 2,700 queries; 48 ingests, DELETEs and column changes ran beside some of them |
+| Generated aggregates, top lists, joins, cohorts, searches and funnels, in five zones, four times each | 3,042 queries; 48 ingests, DELETEs and column changes ran beside some of them |
 | Some of those with a 20 or 48 MiB cache, frequent erasure, `query.max_fan_out=2`, `query.max_memory=48MiB` | About 850 |
 | Searches after DELETE, DROP COLUMN and renames at the time of the copy to level 2 | 3,300 queries, 155 changes; `verify` passed on 22 tables. 95 of 330 sampled plans searched uncached files. |
 | Expressions that may become derived columns, from sessions in five zones, against PostgreSQL | 75, of which 4 fail with `0A000` |
