@@ -48,3 +48,24 @@ a fourth. Six million more rows made the ring stored. Adding three nodes changed
 per run were right, and `verify` passed at each stage, also after a restore into an emptied catalog.
 
 **Not run:** blob nodes of both versions together, relayed blob calls on real processes (over 48 nodes), and a new measurement of the speed.
+
+## Independent fault test
+
+Six to eight `blob,query` processes ran in three zones, with Kafka ingest, imports, row changes, DDL and grants. DuckDB computed the expected funnels, reports and lookups.
+`query.max_fan_out=4` turns on combiners and relays at that size; their use was not measured.
+
+| Run | Result |
+|---|---|
+| Two histories: kills, pauses, cuts, old and empty disks, two changes of the stored ring, a restore with warm caches, a kill of all nodes | No violation in about 2,200 answers. Worst freshness 32 s. Afterwards each file had three equal replicas in three zones, and each manifest four. |
+| One with the default fan-out, one-way cuts, two old disks and 66 s without any node | No violation other than that outage of Kafka. |
+| Twice: an older backup under warm caches, two disks lost while nodes join, old copies of all disks, corrupt local replicas, 6,574 reads while catalog members pause or are cut off | No loss, no wrong or stale answer. |
+| Two histories in one scheduling group with other programs, at a load of 170 to 260 | Both overran their time limit. Threads at nice 10 starved: one ran 0.13 s and waited 30 s. Scans took up to 3 minutes, and so did an emptied node's `/ready`. With a session per node, as `cluster start` has, this did not recur. |
+
+The one starved history that was checked had 15,035 records at several Kafka offsets. All were delivered just after the producer's 60 s message timeout had expired, so librdkafka
+probably sent them again under a new epoch. With a timeout of 15 minutes, an outage of 102 s left none. The producer's requests were not traced.
+
+One find: in three starts during row changes, a blob node advised `blob.accept_data_loss` for one round. The backup that it checked had been superseded
+and deleted meanwhile. A file is now reported once two consecutive checks miss it; admission still needs a check that misses none.
+
+Not fixed: `SegmentCache.close` can race `startMaintenance`, which logs a `RejectedExecutionException` at shutdown.
+Not tried: 15 manifest replicas, several ring groups, catalog relays (over 64 nodes), a hung disk under local reads, and the loss of unsynced writes.
