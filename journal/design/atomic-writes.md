@@ -61,3 +61,6 @@ These passed: 8 kinds of rename and swap of Kafka tables with the writer, Kafka 
 951 contended `SERIALIZABLE` and `REPEATABLE READ` commits, and 186 random statements with savepoints against a model.
 
 Untried: erasure times, retention or a full store during a `DELETE`, S3, dropped unsynced writes, and a coordinator that is paused for longer than the catalog keeps a request's result.
+
+File reservations passed an independent test: 565 transactions of 8 sessions deleted from two tables in random order, beside ingest and compaction, while
+query nodes and writers were killed or paused for 12 s. The rows were exact, and the slowest transaction took 16.6 s.

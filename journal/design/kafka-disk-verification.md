@@ -96,3 +96,13 @@ about 100 on 32 cores, so the noise hides a cost of up to about 20%. The first r
 
 **Untried leads.** A topic re-created after the copy keeps its old directory in the verification.
 A broker that is gone for good stays in the registry, and blocks the start after each power failure.
+
+## Second independent test
+
+**Found and fixed.** A fetch during a topic's deletion could record the log's end after `recordDeletion`: once in 6 deletions under load. Since a clean
+shutdown no longer overrides the witness, that node then did not restart while another was down. The witness now ignores a deleted log; 15 deletions left no
+entry. Test: `LogWitnessTest`.
+
+**No loss.** Node 3 was shut down, and node 1 was rolled back to a copy from a catalog pause. Nodes 1 and 2 rebooted. Node 1 started beside node 2, and waited
+beside the returning node 3 alone. In one run node 2 waited for node 3, probably because the pause preceded its record of the shutdown; the script now
+waits for both records. Not tried: dropped unsynced writes, five brokers, network cuts.

@@ -117,3 +117,16 @@ Runs:
 
 Not tried: paused or partitioned nodes, unclean elections among several brokers, Kafka before 4.4, tiered storage, an upgrade under load, and
 throughput. By reading, `TopicTrimmer` warns in every pass while retention has removed the last saved batch of a topic that LogLake created.
+
+## Independent test of the marker search
+
+| Find (a lasting stall, no loss) | Cause | Fix, tested in `MarkerVerifierTest` |
+|---|---|---|
+| A 5 MB transaction in tiered storage with a read quota of 200 kB/s gave no row in 75 s. | Each reported delay ended the search, and the next fetch at the position consumed the quota. | The search survives empty responses. The rows took 44 s. |
+| After Kafka lost records beyond the position, an intact batch was reported as corrupt. | The search continued at the old end of `MarkerIndex`, within a new batch. | Such a response clears the index. |
+
+No find: 240 MB of interleaved transactions of 12 producers (541 MB fetched), and 69,000 rows with stripes while writers and the external broker were killed.
+The compacted topic of that run had no duplicate or aborted row. It lacked 1,611 records that a live consumer saw; that the cleaner had removed them was not checked.
+
+**Untried lead.** The argument for N186 holds only for a constant producer epoch. The search now sees a rising epoch before any row of that transaction is
+saved, so the partition could stop before those rows. `RESUME INGEST` would then have to pass that stop.
