@@ -126,7 +126,12 @@ throughput. By reading, `TopicTrimmer` warns in every pass while retention has r
 | After Kafka lost records beyond the position, an intact batch was reported as corrupt. | The search continued at the old end of `MarkerIndex`, within a new batch. | Such a response clears the index. |
 
 No find: 240 MB of interleaved transactions of 12 producers (541 MB fetched), and 69,000 rows with stripes while writers and the external broker were killed.
-The compacted topic of that run had no duplicate or aborted row. It lacked 1,611 records that a live consumer saw; that the cleaner had removed them was not checked.
+The compacted topic of that run had no duplicate or aborted row. It lacked 1,611 records that a live consumer saw.
+A repeat on e6de64a2 (four faults in 90 s) lacked 2,687 of 15,064. None of them was still in the log, and each had a later committed record or tombstone
+of its key. All 570 records that remained in the log were in the table, so log compaction explains the difference.
 
-**Untried lead.** The argument for N186 holds only for a constant producer epoch. The search now sees a rising epoch before any row of that transaction is
-saved, so the partition could stop before those rows. `RESUME INGEST` would then have to pass that stop.
+**An earlier stop for N186 (not merged: 344fc286, branch `wip-markers`).** The argument for N186 holds only for a constant producer epoch.
+In that commit, `MarkerIndex` flags the batches that data of another epoch follows without a marker, and the writer stops before the first. A marker of any
+epoch (timeout, fencing), a gap or an emptied batch (log compaction) prevents the flag. `RESUME INGEST` stores the transaction in the position with epoch -1,
+which passes the stop and applies the next marker's outcome. It changes two stored records and has not run with stripes or faults. By reading, a gap within
+the resumed transaction needs another `RESUME INGEST`, and one resume also accepts a directly following transaction without a marker.
