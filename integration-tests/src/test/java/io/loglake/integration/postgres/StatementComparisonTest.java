@@ -164,6 +164,12 @@ SELECT 'int'::regtype, 'pg_catalog.int8[]'::regtype, 'VARCHAR(3)'::regtype::oid,
   }
 
   @Test
+  @ExpectedFailure("RC1")
+  void combinesARegclassWithATextLiteral() {
+    comparison.assertSameResults("SELECT coalesce('day_sales'::regclass, 'day_sales')::text");
+  }
+
+  @Test
   void keepsDeclaredTypesThroughAView() {
     comparison.assertSameResults(
         "CREATE VIEW narrow_values AS SELECT 200::smallint AS n",
