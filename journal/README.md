@@ -26,7 +26,6 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 
 - [Checkpoints: one packed file, every 10 seconds, without a barrier](design/checkpoints.md)
 - [An import commits its own files (rule 4)](design/import-commits-its-own-files.md)
-- [What secondary indexes cost ingest](design/ingest-cost-of-indexes.md)
 - [Exactly-once import](design/import.md)
 - [The writer's hot path](design/ingest-hot-path.md)
 - [A Kafka disk is unverified until something outside it confirms it](design/kafka-disk-verification.md)
@@ -62,7 +61,6 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Lookups: latency beside scans, and CPU time](design/lookups.md)
 - [The CPU cost of a scan at peak](design/peak-scan-cost.md)
 - [Scan kernels: runs, batched misses and a span index](design/scan-kernels.md)
-- [The merged scan path against independent oracles](design/scan-comparison.md)
 - [Top lists over millions of groups](design/top-groups.md)
 
 ## Distributed execution
@@ -91,6 +89,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Recomputed keys of grouping sets (TS2)](design/recomputed-group-keys.md)
 - [A relation with several readers is computed once, unless it is repeatable](design/repeated-relations.md)
 - [Resolve names and types before simplifying](design/resolve-before-simplify.md)
+- [The merged scan path against independent oracles](design/scan-comparison.md)
 - [Calcite parses; our own binder validates and plans](design/sql-planner.md)
 - [Time types](design/time-types.md)
 - [One catalog command for a transaction](design/transaction-command.md)
@@ -103,10 +102,12 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Design of the peak benchmark](design/benchmark-design.md)
 - [Row changes, views, cursors and grants, tested through clients](design/client-test-of-statements.md)
 - [The cost of all correctness fixes together](design/cost-of-fixes.md)
+- [What the merge of 451359f costs in speed](design/cost-of-the-merge.md)
 - [Benchmarks of earlier commits](design/earlier-benchmarks.md)
 - [Design of the history benchmark and the analysis class](design/history-benchmark.md)
 - [History check with crashes of all Kafka nodes](design/history-check-kafka-crashes.md)
 - [History check with long faults](design/history-check-long-faults.md)
+- [What secondary indexes cost ingest](design/ingest-cost-of-indexes.md)
 - [Modules, packages and the time of the tests](design/modules-and-test-time.md)
 - [Open leads](design/open-leads.md)
 - [Independent promise check](design/promise-check.md)

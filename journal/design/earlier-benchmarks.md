@@ -116,3 +116,57 @@ With `--writers 3 --rate 100000 --hot-share 0.8 --add-writer` (busy, 60 s), a wr
 moved or in the 10 that stayed, against a checkpoint interval of 10 s.
 
 In `SmallFilesTest`, 4,000 tasks over 500 partitions write 14 files, and 500 tasks over 60 partitions write 12.
+
+## At 451359f
+
+### Against the last release
+
+Six `blob,query` machines at `--scale 0.029`, which loads each as above, with `--lookups 46 --connections 600`. The query nodes alternated between the versions; seconds 160 to 220 after a cold start
+were measured, when `48cf409` is still speeding up. All 72 sampled answers equalled the oracle.
+
+| | Scans/s | Scan p50 (s) | Scan p99 (s) |
+|---|---|---|---|
+| `48cf409` | 89, 107, 100 | 3.1, 2.8, 3.1 | 5.7, 4.9, 5.3 |
+| `93c891e` | 163, 157, 140 | 1.8, 1.9, 2.1 | 3.0, 3.0, 2.9 |
+
+### Against DuckDB and ClickHouse
+
+`bin/loglake bench peers --profile P --queries S --scale 0.0015 --cores 4 --memory 16GiB --set cache.disk_size=0 --no-cold --warmup 3min` at `93c891e`: 30 million rows,
+each row alone on a 6-core machine, where the peers had run once before. All answers were equal. A cell is the geometric mean speedup per core-second over the better peer, with the least shape of any run in parentheses.
+The kernels were not optimized on the `held-out` shapes, so **those rows predict other queries better**. They show three runs.
+
+| Profile | Shapes | Funnels | Campaign reports | Lookups | Stored; cached bytes a row |
+|---|---|---|---|---|---|
+| `reference` | `tuning` | 16.2 (6.4) | 7.3 (1.2) | 3.7 (1.7) | 31.5; 93 |
+| | `held-out` | **7.6, 7.4, 7.7** (2.0) | 7.4, 7.3, 7.2 (1.8) | 6.2, 6.5, 5.1 (2.3) | 31.5; 101 |
+| `no-sessions` | `tuning` | 12.0 (4.2) | 7.2 (2.8) | 5.9 (2.7) | 27.1; 97 |
+| | `held-out` | 11.0, **9.95**, 11.0 (2.6) | 12.0, 9.7, 10.9 (1.6) | 12.8, 12.5, 10.3 (2.9) | 27.1; 120 |
+| `visitors` | `tuning` | 25.4 (6.7) | 8.5 (1.3) | 3.9 (2.1) | 39.3; 145 |
+| | `held-out` | **6.4, 7.9, 7.4 (0.78)** | 9.7, 9.9, 9.4 (1.7) | 5.2, 5.0, 5.3 (2.0) | 39.3; 144 |
+| Floor; goal | | 10; 25 (1; 2) | 5; 15 | 2; 5 | |
+
+One of the 190 shapes was slower than a peer. Cached bytes are the columns and [indexes](../../docs/internals/scan-kernels.md) that all shapes of a run left in memory.
+
+**Cold columns.** The same command with `--queries tuning --warmup 90s` and without `--no-cold`, one run each.
+
+| Profile | Cold cost over the peer's warm cost (floor 2): funnels; campaigns; lookups | Warm speedups after this shorter warm-up |
+|---|---|---|
+| `reference` | 1.5; **3.8; 4.4** | 12.8; 5.7 (**0.67**); 3.0 |
+| `no-sessions` | 0.80; **2.7; 4.7** | 10.6; 5.2; 3.0 |
+| `visitors` | 0.86; **4.3; 2.4** | 19.6; 6.3 (**0.06**); 2.8 |
+
+Both shapes under 1x group by a URL's path.
+
+### Ingest
+
+`bin/loglake bench ingest --duration 40s --rounds 1 --cores 2`, alternately on a quiet 6-core machine. Records are 453 bytes of JSON in zstd batches.
+
+| | `48cf409` | `93c891e` |
+|---|---|---|
+| Records a writer core-second, to commit | 371,000, 371,000, 378,000 | 356,000, 335,000 |
+| With compaction | 229,000, 206,000, 226,000 | **141,000, 171,000** |
+| Rewrites of a row in the run | 1.18, 1.17, 1.17 | 2.41, 2.00 |
+| Stored bytes a row | 35.9, 36.3, 35.9 | 35.6, 37.4 |
+
+With compaction, this short run is slower than at `48cf409`: it rewrites every row twice, and builds [secondary indexes](../../docs/internals/pruning.md). The count of 2.41 exceeds the design's limit of two and is unexplained.
+The comparison with ClickHouse and Paimon, backlog drains and hot partitions were [last measured](earlier-benchmarks.md#ingest) before those indexes.

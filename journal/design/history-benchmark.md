@@ -68,3 +68,18 @@ The class is therefore seven templates over a profile's column roles. `bench pee
 | `visitors` | 1.09x | 1.00x | sessions 0.48x |
 
 ClickHouse's arrays cut sessions 3 to 7 times cheaper than DuckDB's windows. The reference profile spans under three hours, so its retention has one day unless `--history` is longer.
+
+## First figures at full size
+
+The merged code (e6de64a2) is the baseline for later work. One run each, with 1 minute of warm-up; tests of other code used four of the 32 cores.
+
+| Rows | Scans/s scheduled; finished | Measured | Core-seconds a scan | Lookup p99 | Resident cache bytes | Remote share |
+|---|---|---|---|---|---|---|
+| 306 million | 100; 24.5 | 3 minutes | 0.83 | 78 ms | 26% | 50% |
+| 306 million | 10; 10.1 | 5 minutes | 0.99 | 39 ms | 24% | 50% |
+| 1.02 billion | 40; 17.8 | 3 minutes | 0.96 | 209 ms | 19% | |
+
+All 696 sampled answers were right. At 100 scans/s, almost no scan finished between seconds 20 and 50 of the load, while lookups stayed under 150 ms at p99.
+
+The guess that 40% of the finished rate is sustainable was wrong. At 10 scans/s, with 10 cores busy on average, the dashboard p99 of the five minutes was 1.0, 0.9, 3.1 and 13 s and then infinite:
+42 scans were unfinished 30 s after the end. The p50 rose from 16 ms to 2.2 s. The cause was not traced; it may be eviction by a long scan, or a stall in shared loads.
