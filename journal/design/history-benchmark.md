@@ -83,3 +83,5 @@ All 696 sampled answers were right. At 100 scans/s, almost no scan finished betw
 
 The guess that 40% of the finished rate is sustainable was wrong. At 10 scans/s, with 10 cores busy on average, the dashboard p99 of the five minutes was 1.0, 0.9, 3.1 and 13 s and then infinite:
 42 scans were unfinished 30 s after the end. The p50 rose from 16 ms to 2.2 s. The cause was not traced; it may be eviction by a long scan, or a stall in shared loads.
+
+Two unfinished changes have their own journal entries in their commits: streamed scans (dec6ad28) and daily files (4949a49b).

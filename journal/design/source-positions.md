@@ -130,7 +130,7 @@ The compacted topic of that run had no duplicate or aborted row. It lacked 1,611
 A repeat on e6de64a2 (four faults in 90 s) lacked 2,687 of 15,064. None of them was still in the log, and each had a later committed record or tombstone
 of its key. All 570 records that remained in the log were in the table, so log compaction explains the difference.
 
-**An earlier stop for N186 (not merged: 344fc286, branch `wip-markers`).** The argument for N186 holds only for a constant producer epoch.
+**An earlier stop for N186 (not merged: 344fc286).** The argument for N186 holds only for a constant producer epoch.
 In that commit, `MarkerIndex` flags the batches that data of another epoch follows without a marker, and the writer stops before the first. A marker of any
 epoch (timeout, fencing), a gap or an emptied batch (log compaction) prevents the flag. `RESUME INGEST` stores the transaction in the position with epoch -1,
 which passes the stop and applies the next marker's outcome. It changes two stored records and has not run with stripes or faults. By reading, a gap within
