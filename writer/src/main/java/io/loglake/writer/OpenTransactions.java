@@ -40,7 +40,7 @@ final class OpenTransactions {
       return null;
     }
     String cause;
-    if (!event.isMarker() && event.producerEpoch() != open.producerEpoch()) {
+    if (!event.isMarker() && !isResumed(open) && event.producerEpoch() != open.producerEpoch()) {
       cause = "Kafka wrote no marker for it before the producer's next transaction at offset ";
     } else if (event.isAborted() != open.isAborted()) {
       cause =
@@ -55,6 +55,11 @@ final class OpenTransactions {
             open.isAborted() ? "omitted as aborted" : "saved as committed",
             cause,
             event.offset());
+  }
+
+  /** Returns whether RESUME INGEST has accepted that {@code transaction} has no marker. */
+  static boolean isResumed(OpenTransaction transaction) {
+    return transaction.producerEpoch() == RecordBatch.NO_PRODUCER_EPOCH;
   }
 
   static List<OpenTransaction> applyEvent(List<OpenTransaction> transactions, Event event) {

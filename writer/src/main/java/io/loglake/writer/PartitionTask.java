@@ -3,7 +3,9 @@ package io.loglake.writer;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.SourcePosition.OpenTransaction;
 import io.loglake.ingest.fetch.FetchResult;
+import io.loglake.ingest.fetch.TransactionMarkers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,16 +100,52 @@ final class PartitionTask {
       return "The records from offset %d are not newer than those that Kafka had lost, so they may be saved ones that have returned"
           .formatted(position.nextOffset());
     }
+    if (needsResume(batch)) {
+      return "Kafka wrote no marker for the transaction of producer %d, so the outcome of its records from offset %d is unknown. RESUME INGEST %s"
+          .formatted(
+              header.producerId(),
+              Math.max(header.baseOffset(), position.nextOffset()),
+              batch.isVisible() ? "saves them as committed" : "omits them as aborted");
+    }
     return OpenTransactions.findEvent(batch) instanceof OpenTransactions.Event event
-        ? OpenTransactions.findContradiction(listOpenTransactions(header), event)
+        ? OpenTransactions.findContradiction(listOpenTransactions(batch), event)
         : null;
+  }
+
+  /** Returns the open transactions with which a session passes a stop at {@code batch}. */
+  List<OpenTransaction> listResumeTransactions(FetchResult.SourceBatch batch) {
+    if (!needsResume(batch)) {
+      return List.of();
+    }
+    RecordBatch header = batch.header();
+    List<OpenTransaction> transactions = new ArrayList<>(position.openTransactions());
+    transactions.removeIf(open -> open.producerId() == header.producerId());
+    transactions.add(
+        new OpenTransaction(
+            header.producerId(),
+            RecordBatch.NO_PRODUCER_EPOCH,
+            header.baseOffset(),
+            !batch.isVisible()));
+    return transactions;
+  }
+
+  private boolean needsResume(FetchResult.SourceBatch batch) {
+    return batch.lacksMarker()
+        && batch.header().nextOffset() > position.nextOffset()
+        && findResumedTransaction(batch) == null;
+  }
+
+  private @Nullable OpenTransaction findResumedTransaction(FetchResult.SourceBatch batch) {
+    OpenTransaction open =
+        OpenTransactions.findTransaction(position.openTransactions(), batch.header().producerId());
+    return open != null && OpenTransactions.isResumed(open) ? open : null;
   }
 
   /** {@code nextOffset} is in {@code batch}, at its end, or in the gap before it. */
   void advancePosition(FetchResult.SourceBatch batch, long nextOffset) {
     RecordBatch header = batch.header();
     boolean isInBatch = header.baseOffset() < nextOffset;
-    List<OpenTransaction> transactions = listOpenTransactions(header);
+    List<OpenTransaction> transactions = listOpenTransactions(batch);
     if (isInBatch && OpenTransactions.findEvent(batch) instanceof OpenTransactions.Event event) {
       transactions = OpenTransactions.applyEvent(transactions, event);
       if (share.isStriped()) {
@@ -138,9 +176,12 @@ final class PartitionTask {
   }
 
   /** Returns none if log compaction may have removed a marker before or in {@code next}. */
-  private List<OpenTransaction> listOpenTransactions(RecordBatch next) {
-    return next.baseOffset() > position.nextOffset() || Objects.equals(next.countOrNull(), 0)
-        ? List.of()
+  private List<OpenTransaction> listOpenTransactions(FetchResult.SourceBatch next) {
+    if (TransactionMarkers.mayFollowRemovedMarker(next.header(), position.nextOffset())) {
+      return List.of();
+    }
+    return !next.lacksMarker() && findResumedTransaction(next) instanceof OpenTransaction ended
+        ? position.openTransactions().stream().filter(open -> !open.equals(ended)).toList()
         : position.openTransactions();
   }
 

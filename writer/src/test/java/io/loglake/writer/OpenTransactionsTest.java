@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.SourcePosition.OpenTransaction;
+import io.loglake.ingest.StoppedPartition;
 import io.loglake.ingest.fetch.FetchResult.SourceBatch;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
@@ -59,6 +60,32 @@ class OpenTransactionsTest {
     assertThat(committing.inheritTransactions(inherited).end().openTransactions())
         .containsExactly(unfinished);
     assertThat(aborting.inheritTransactions(inherited)).isNull();
+  }
+
+  @Test
+  void stopsBeforeATransactionWithoutAMarkerUntilOneResume() {
+    PartitionTask task = readBatches();
+    SourceBatch first = createBatchWithoutMarker(0, 0);
+    assertThat(task.findStopReason(first)).contains("no marker", "from offset 0");
+
+    var stop = new StoppedPartition(0, task.position, "", task.listResumeTransactions(first));
+    task.startSession(stop.createResumePosition(task.position));
+    for (SourceBatch batch :
+        List.of(
+            first,
+            createBatchWithoutMarker(1, 0),
+            createBatch(2, 1),
+            createMarker(3, ControlRecordType.COMMIT))) {
+      assertThat(task.findStopReason(batch)).isNull();
+      task.advancePosition(batch, batch.header().nextOffset());
+    }
+
+    assertThat(task.findStopReason(createBatchWithoutMarker(4, 2))).contains("from offset 4");
+  }
+
+  private static SourceBatch createBatchWithoutMarker(long offset, int producerEpoch) {
+    SourceBatch batch = createBatch(offset, producerEpoch);
+    return new SourceBatch(batch.header(), batch.bytes(), true, true);
   }
 
   private static PartitionTask readBatches(SourceBatch... batches) {

@@ -44,8 +44,13 @@ public sealed interface FetchResult {
 
   /**
    * {@code isVisible} is false for a transaction marker and for a batch of an aborted transaction.
+   * With {@code lacksMarker}, it is the outcome of a later transaction of the producer.
    */
-  record SourceBatch(RecordBatch header, ByteBuffer bytes, boolean isVisible) {
+  record SourceBatch(RecordBatch header, ByteBuffer bytes, boolean isVisible, boolean lacksMarker) {
+    public SourceBatch(RecordBatch header, ByteBuffer bytes, boolean isVisible) {
+      this(header, bytes, isVisible, false);
+    }
+
     public Fingerprint createFingerprint() {
       return new Fingerprint(
           header.baseOffset(), header.nextOffset(), header.checksum(), header.maxTimestamp());
