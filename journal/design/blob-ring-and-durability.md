@@ -69,3 +69,9 @@ and deleted meanwhile. A file is now reported once two consecutive checks miss i
 
 Not fixed: `SegmentCache.close` can race `startMaintenance`, which logs a `RejectedExecutionException` at shutdown.
 Not tried: 15 manifest replicas, several ring groups, catalog relays (over 64 nodes), a hung disk under local reads, and the loss of unsynced writes.
+
+## An intermittent test of repair priority
+
+`copiesAnObjectWithOneReplicaBeforeOthers` passed ten runs, then failed once in the full suite and in 12 of 85 runs with 28 at a time. It deleted replica files of running nodes.
+That starts a backfill, during which a node ignores optional repair requests on purpose, so the traced failures queued no priority copy. Its slowdown also had no effect without a query node.
+It now writes only the replicas that should exist, at a repair rate that keeps the ordinary queues full. Its assertions are unchanged.

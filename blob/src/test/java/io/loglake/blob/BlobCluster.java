@@ -249,6 +249,11 @@ final class BlobCluster implements AutoCloseable {
     return directory.resolve("node-" + index);
   }
 
+  void writeReplica(int index, BlobProtocol.WritePart part) {
+    String address = getServer(index).getAddress();
+    Futures.await(client.call(address, BlobProtocol.WRITE, part.encode(), Duration.ofMinutes(1)));
+  }
+
   Path getReplicaFile(int index, String path) {
     return getDirectory(index).resolve("objects").resolve(path);
   }

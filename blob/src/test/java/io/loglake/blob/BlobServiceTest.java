@@ -8,12 +8,12 @@ import com.google.common.io.MoreFiles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.cluster.BackgroundSlowdown;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -360,20 +360,31 @@ class BlobServiceTest {
 
   @Test
   void copiesAnObjectWithOneReplicaBeforeOthers() throws Exception {
-    cluster.settings.put("blob.repair_rate", "8KiB");
-    cluster.catalog.properties.put(BackgroundSlowdown.PROPERTY, "8");
+    // At this rate, the queues of nodes 0 and 1 stay full for half an hour.
+    cluster.settings.put("blob.repair_rate", "16");
     cluster.startNodes(3);
-    writeObjects("t", 60);
+    cluster.waitUntilCaughtUp();
+    cluster.waitUntilReady();
+    // Deleting replica files would start a backfill, during which a node ignores repair requests.
+    List<ReplicaStore> stores =
+        List.of(
+            new ReplicaStore(cluster.getDirectory(0), 0, 0),
+            new ReplicaStore(cluster.getDirectory(1), 0, 0));
     for (int index = 0; index < 60; index++) {
-      Files.delete(cluster.getReplicaFile(index % 2, "t/" + index));
+      stores.get(index % 2).writePart(createPart("t/" + index));
+      cluster.writeReplica(2, createPart("t/" + index));
     }
     waitUntil(() -> countReplicas(0) >= 32 && countReplicas(1) >= 32);
-    writeObject("last", 1000);
-    Files.delete(cluster.getReplicaFile(0, "last"));
-    Files.delete(cluster.getReplicaFile(1, "last"));
+    cluster.writeReplica(2, createPart("last"));
 
     waitUntil(() -> cluster.listHolders("last").size() >= 2);
     assertThat(List.of(countReplicas(0), countReplicas(1))).allMatch(count -> count < 55);
+  }
+
+  private BlobProtocol.WritePart createPart(String path) {
+    byte[] content = expectedObjects.computeIfAbsent(path, _ -> new byte[1000]);
+    return BlobProtocol.WritePart.create(
+        random.nextLong(), path, content.length, 0, ByteBuffer.wrap(content));
   }
 
   private long countReplicas(int node) {
