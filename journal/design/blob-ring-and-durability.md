@@ -74,4 +74,5 @@ Not tried: 15 manifest replicas, several ring groups, catalog relays (over 64 no
 
 `copiesAnObjectWithOneReplicaBeforeOthers` passed ten runs, then failed once in the full suite and in 12 of 85 runs with 28 at a time. It deleted replica files of running nodes.
 That starts a backfill, during which a node ignores optional repair requests on purpose, so the traced failures queued no priority copy. Its slowdown also had no effect without a query node.
-It now writes only the replicas that should exist, at a repair rate that keeps the ordinary queues full. Its assertions are unchanged.
+A first replacement wrote only the replicas that should exist, at a tiny repair rate, and still failed 11 of 138 runs: earlier copies had used up the priority queue's rate,
+probably because a repair pass ran between the two writes of an object. The test is now two: repair requests a second replica with priority, and such a request passes a full queue.

@@ -14,6 +14,7 @@ import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
 import io.loglake.rpc.NettyRpcClient;
 import io.loglake.rpc.NettyRpcServer;
+import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcOptions;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -249,9 +250,9 @@ final class BlobCluster implements AutoCloseable {
     return directory.resolve("node-" + index);
   }
 
-  void writeReplica(int index, BlobProtocol.WritePart part) {
+  void callNode(int index, RpcMethod method, byte[] request) {
     String address = getServer(index).getAddress();
-    Futures.await(client.call(address, BlobProtocol.WRITE, part.encode(), Duration.ofMinutes(1)));
+    Futures.await(client.call(address, method, request, Duration.ofMinutes(1)));
   }
 
   Path getReplicaFile(int index, String path) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
+import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ByteRange;
@@ -360,25 +361,54 @@ class BlobServiceTest {
 
   @Test
   void copiesAnObjectWithOneReplicaBeforeOthers() throws Exception {
-    // At this rate, the queues of nodes 0 and 1 stay full for half an hour.
+    // At this rate, the queue of node 0 stays full for an hour.
     cluster.settings.put("blob.repair_rate", "16");
     cluster.startNodes(3);
     cluster.waitUntilCaughtUp();
     cluster.waitUntilReady();
     // Deleting replica files would start a backfill, during which a node ignores repair requests.
-    List<ReplicaStore> stores =
-        List.of(
-            new ReplicaStore(cluster.getDirectory(0), 0, 0),
-            new ReplicaStore(cluster.getDirectory(1), 0, 0));
-    for (int index = 0; index < 60; index++) {
-      stores.get(index % 2).writePart(createPart("t/" + index));
-      cluster.writeReplica(2, createPart("t/" + index));
+    // Without the replica states of node 0, repair sends it none of its own.
+    cluster
+        .getServer(0)
+        .registerHandler(
+            BlobProtocol.STAT,
+            _ ->
+                CompletableFuture.failedFuture(
+                    new LogLakeException(ErrorCode.OVERLOADED, "Injected STAT failure")));
+    var source = new ReplicaStore(cluster.getDirectory(2), 0, 0);
+    List<String> paths = IntStream.range(0, 60).mapToObj(index -> "t/" + index).toList();
+    for (String path : paths) {
+      source.writePart(createPart(path));
     }
-    waitUntil(() -> countReplicas(0) >= 32 && countReplicas(1) >= 32);
-    cluster.writeReplica(2, createPart("last"));
+    source.writePart(createPart("last"));
+    cluster.callNode(0, BlobProtocol.REPLICATE, Json.encode(paths));
+    waitUntil(() -> countReplicas(0) >= 2);
+    cluster.callNode(0, BlobProtocol.REPLICATE_FIRST, Json.encode(List.of("last")));
 
-    waitUntil(() -> cluster.listHolders("last").size() >= 2);
-    assertThat(List.of(countReplicas(0), countReplicas(1))).allMatch(count -> count < 55);
+    waitUntil(() -> cluster.listHolders("last").contains(0));
+    assertThat(countReplicas(0)).isLessThan(10);
+  }
+
+  @Test
+  void requestsTheSecondReplicaWithPriority() {
+    cluster.startNodes(3);
+    cluster.waitUntilCaughtUp();
+    cluster.waitUntilReady();
+    List<String> requestedPaths = new CopyOnWriteArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      var server = cluster.getServer(index);
+      server.registerHandler(BlobProtocol.REPLICATE, _ -> new CompletableFuture<>());
+      server.registerHandler(
+          BlobProtocol.REPLICATE_FIRST,
+          bytes -> {
+            requestedPaths.addAll(List.of(Json.decode(bytes, String[].class)));
+            return CompletableFuture.completedFuture(Json.encode(true));
+          });
+    }
+    cluster.callNode(2, BlobProtocol.WRITE, createPart("last").encode());
+
+    waitUntil(() -> !requestedPaths.isEmpty());
+    assertThat(requestedPaths).containsOnly("last");
   }
 
   private BlobProtocol.WritePart createPart(String path) {
