@@ -13,6 +13,7 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.rpc.RpcMethod;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -366,8 +367,7 @@ class BlobServiceTest {
     cluster.startNodes(3);
     cluster.waitUntilCaughtUp();
     cluster.waitUntilReady();
-    // Deleting replica files would start a backfill, during which a node ignores repair requests.
-    // Without the replica states of node 0, repair sends it none of its own.
+    // Repair skips a node whose STAT calls fail, so node 0 gets only the requests of this test.
     cluster
         .getServer(0)
         .registerHandler(
@@ -390,25 +390,36 @@ class BlobServiceTest {
   }
 
   @Test
-  void requestsTheSecondReplicaWithPriority() {
+  void requestsOnlyTheSecondReplicaWithPriority() {
     cluster.startNodes(3);
     cluster.waitUntilCaughtUp();
     cluster.waitUntilReady();
-    List<String> requestedPaths = new CopyOnWriteArrayList<>();
-    for (int index = 0; index < 2; index++) {
-      var server = cluster.getServer(index);
-      server.registerHandler(BlobProtocol.REPLICATE, _ -> new CompletableFuture<>());
-      server.registerHandler(
-          BlobProtocol.REPLICATE_FIRST,
-          bytes -> {
-            requestedPaths.addAll(List.of(Json.decode(bytes, String[].class)));
-            return CompletableFuture.completedFuture(Json.encode(true));
-          });
-    }
+    List<Integer> priorityTargets = recordRequests(BlobProtocol.REPLICATE_FIRST, "last");
+    List<Integer> ordinaryTargets = recordRequests(BlobProtocol.REPLICATE, "last");
     cluster.callNode(2, BlobProtocol.WRITE, createPart("last").encode());
 
-    waitUntil(() -> !requestedPaths.isEmpty());
-    assertThat(requestedPaths).containsOnly("last");
+    waitUntil(() -> !priorityTargets.isEmpty());
+    int target = priorityTargets.getFirst();
+    cluster.callNode(1 - target, BlobProtocol.WRITE, createPart("last").encode());
+    waitUntil(() -> ordinaryTargets.contains(target));
+  }
+
+  /** Stubs {@code method} on nodes 0 and 1, and records which of them is asked for {@code path}. */
+  private List<Integer> recordRequests(RpcMethod method, String path) {
+    List<Integer> targets = new CopyOnWriteArrayList<>();
+    for (int index : List.of(0, 1)) {
+      cluster
+          .getServer(index)
+          .registerHandler(
+              method,
+              bytes -> {
+                if (List.of(Json.decode(bytes, String[].class)).contains(path)) {
+                  targets.add(index);
+                }
+                return CompletableFuture.completedFuture(Json.encode(true));
+              });
+    }
+    return targets;
   }
 
   private BlobProtocol.WritePart createPart(String path) {
