@@ -25,6 +25,7 @@ public interface PlanExecutor {
    */
   record Request(
       String queryId,
+      String userName,
       int sessionId,
       PlanNode plan,
       List<List<Batch>> inputs,

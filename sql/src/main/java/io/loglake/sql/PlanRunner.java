@@ -157,6 +157,7 @@ final class PlanRunner implements SubplanRunner, AutoCloseable {
   private PlanExecutor.Request createRequest(PlanNode root, List<List<Batch>> inputs) {
     return new PlanExecutor.Request(
         executions.isEmpty() ? queryId : queryId + "." + executions.size(),
+        environment.getUser().name(),
         environment.getProcessId(),
         root,
         inputs,

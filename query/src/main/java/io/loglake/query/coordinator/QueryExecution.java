@@ -199,6 +199,10 @@ final class QueryExecution implements PlanExecutor.Execution {
     return layoutByTable.computeIfAbsent(tableId, services.layouts()::getLayout);
   }
 
+  String getUserName() {
+    return request.userName();
+  }
+
   long getSnapshotId() {
     return request.snapshotId();
   }

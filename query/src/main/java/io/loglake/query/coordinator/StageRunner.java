@@ -429,6 +429,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
       Protocol.TaskRequest request =
           new Protocol.TaskRequest(
               attemptId,
+              query.getUserName(),
               services.router().getLocalNodeId(),
               query.getSnapshotId(),
               tableId,

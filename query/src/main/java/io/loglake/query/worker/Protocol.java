@@ -59,6 +59,7 @@ public final class Protocol {
   /**
    * Runs a fragment once per shard, or once if there is no shard.
    *
+   * @param userName the user to whose share of the worker the task counts
    * @param tableId the table whose layout {@code shards} belong to
    * @param rowsPerShard the estimated rows of a shard in the scanned time range; 0 for a lookup
    * @param deadlineMillis the time until the query is due, which orders tasks without comparing
@@ -71,6 +72,7 @@ public final class Protocol {
    */
   public record TaskRequest(
       String queryId,
+      String userName,
       String coordinatorId,
       long snapshotId,
       long tableId,
@@ -90,6 +92,7 @@ public final class Protocol {
     public TaskRequest assignShards(List<Shard> taskShards, long elapsedMillis, int inlineBytes) {
       return new TaskRequest(
           queryId,
+          userName,
           coordinatorId,
           snapshotId,
           tableId,

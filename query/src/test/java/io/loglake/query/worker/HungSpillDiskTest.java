@@ -113,6 +113,7 @@ class HungSpillDiskTest {
   private static Protocol.TaskRequest createRequest(String coordinatorId) {
     return new Protocol.TaskRequest(
         "query",
+        "user",
         coordinatorId,
         0,
         0,
