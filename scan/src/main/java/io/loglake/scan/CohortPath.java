@@ -21,6 +21,7 @@ import io.loglake.scan.filter.Cohort;
 import io.loglake.scan.filter.CohortFilter;
 import io.loglake.scan.filter.ScanFilter;
 import io.loglake.scan.filter.Selection;
+import io.loglake.scan.streaming.StreamingPolicy;
 import io.loglake.scan.task.ReleasingStream;
 import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanScope;
@@ -146,7 +147,7 @@ final class CohortPath {
   }
 
   private static BatchStream execute(ScanScope scope, PlanNode plan) {
-    return Engine.execute(plan, new ShardSource(scope), scope.context());
+    return Engine.execute(plan, new ShardSource(scope, StreamingPolicy.NEVER), scope.context());
   }
 
   private static PlanNode replaceJoin(PlanNode node, PlanNode replacement) {

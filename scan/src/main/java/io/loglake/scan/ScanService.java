@@ -13,10 +13,12 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.plan.PlanSource;
 import io.loglake.scan.filter.UsageTracker;
+import io.loglake.scan.streaming.StreamingPolicy;
 import io.loglake.scan.task.ScanResources;
 import io.loglake.scan.task.ScanScope;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -33,14 +35,24 @@ public class ScanService implements AutoCloseable {
           "scan.adaptive_indexes",
           "true",
           "Whether per-segment results of recurring predicates and funnel steps are cached");
+  public static final Setting<StreamingPolicy> STREAMING =
+      new Setting<>(
+          "scan.streaming",
+          "auto",
+          text -> StreamingPolicy.valueOf(text.toUpperCase(Locale.ROOT)),
+          "Which scans read Parquet pages without the cache: always, never, or auto for those that would fill over half of it");
   public static final List<Setting<?>> SETTINGS =
-      Stream.concat(CacheSettings.SETTINGS.stream(), Stream.of(KERNELS, ADAPTIVE_INDEXES)).toList();
+      Stream.concat(
+              CacheSettings.SETTINGS.stream(), Stream.of(KERNELS, ADAPTIVE_INDEXES, STREAMING))
+          .toList();
 
   private final SegmentCache cache;
   private final ScanResources resources;
+  private final StreamingPolicy streamingPolicy;
   private volatile boolean isRunningWarmUp;
 
   public ScanService(NodeContext node, ObjectStore store) {
+    streamingPolicy = node.settings().get(STREAMING);
     cache = new SegmentCache(node, store);
     resources =
         new ScanResources(
@@ -70,8 +82,8 @@ public class ScanService implements AutoCloseable {
         table,
         dictionaries ->
             new ShardSource(
-                new ScanScope(
-                    table, dictionaries, snapshot, shards, List.of(), context, resources)));
+                new ScanScope(table, dictionaries, snapshot, shards, List.of(), context, resources),
+                streamingPolicy));
   }
 
   /** Receives every commit in order. Does not block. */

@@ -85,6 +85,7 @@ public interface QueryContext {
     PATH_DECODED_FILTER("condition on decoded rows"),
     PATH_LATEST_ROWS("search for the time of the last row"),
     PATH_ROWS("rows for the generic engine"),
+    PATH_STREAMED("pages streamed without the cache"),
     DECLINED_FUNCTION("no kernel for an aggregate function or its arguments"),
     DECLINED_GROUPS("no kernel for the GROUP BY expressions"),
     DECLINED_OVERFLOW("a kernel stopped at an integer overflow"),

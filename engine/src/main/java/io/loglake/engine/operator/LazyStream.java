@@ -9,11 +9,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens each of its streams only when the previous one has ended, and closes it at its end. */
-final class LazyStream implements BatchStream {
+public final class LazyStream implements BatchStream {
   private final Deque<Supplier<BatchStream>> unopened;
   private @Nullable BatchStream current;
 
-  LazyStream(List<Supplier<BatchStream>> streams) {
+  public LazyStream(List<Supplier<BatchStream>> streams) {
     unopened = new ArrayDeque<>(streams);
   }
 

@@ -50,7 +50,7 @@ public record ScanPipeline(
         outputs);
   }
 
-  @Nullable Expression getPredicate() {
+  public @Nullable Expression getPredicate() {
     return conjuncts.isEmpty()
         ? null
         : conjuncts.size() == 1

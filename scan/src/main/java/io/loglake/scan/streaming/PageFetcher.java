@@ -1,0 +1,126 @@
+package io.loglake.scan.streaming;
+
+import io.loglake.cache.source.FileReaders;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.DataFile;
+import io.loglake.engine.memory.MemoryAccount;
+import io.loglake.engine.memory.QueryContext;
+import io.loglake.engine.memory.QueryContext.Counter;
+import io.loglake.format.DataFileReader;
+import io.loglake.format.FetchedRows;
+import io.loglake.format.RowRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches the compressed pages of a slice, file by file, with bounded read-ahead. */
+final class PageFetcher implements AutoCloseable {
+  private static final int READ_AHEAD_COUNT = 4;
+
+  /** The stored size of all columns of the rows of one request, which bounds the response. */
+  private static final long MAX_REQUEST_BYTES = 4 << 20;
+
+  private final PageScan scan;
+  private final ShardSlice slice;
+  private final QueryContext context;
+  private final MemoryAccount memory;
+  private final Iterator<DataFile> files;
+  private final Deque<CompletableFuture<List<Request>>> indexReads = new ArrayDeque<>();
+  private final Deque<Request> unsentRequests = new ArrayDeque<>();
+  private final Deque<CompletableFuture<FetchedRows>> responses = new ArrayDeque<>();
+  private final Deque<FetchedRows> pages = new ArrayDeque<>();
+  private final Deque<DataFile> responseFiles = new ArrayDeque<>();
+  private boolean needsTimeFilter;
+
+  private record Request(DataFileReader reader, List<RowRange> rows) {}
+
+  PageFetcher(PageScan scan, ShardSlice slice) {
+    this.scan = scan;
+    this.slice = slice;
+    context = scan.scope.context();
+    memory = new MemoryAccount(context);
+    files = slice.listFiles(scan.scope.snapshot()).iterator();
+  }
+
+  /** Returns the rows of the slice's buckets in the next page, or null after the last. */
+  @Nullable FetchedRows readPage() {
+    context.checkCanceled();
+    while (pages.isEmpty()) {
+      sendRequests();
+      if (responses.isEmpty()) {
+        return null;
+      }
+      FetchedRows rows = context.await(responses.remove());
+      needsTimeFilter = !slice.containsTimes(responseFiles.remove().times());
+      memory.updateUsage(rows.getFetchedBytes() * (1 + responses.size()));
+      context.addCount(Counter.REMOTE_BYTES, rows.getFetchedBytes());
+      context.addCount(Counter.ROWS_SCANNED, rows.getRowCount());
+      pages.addAll(rows.splitByPage());
+    }
+    return pages.remove();
+  }
+
+  /** Returns whether the last page may have rows whose time is not in the slice. */
+  boolean needsTimeFilter() {
+    return needsTimeFilter;
+  }
+
+  private void sendRequests() {
+    while (responses.size() < READ_AHEAD_COUNT) {
+      while (indexReads.size() < READ_AHEAD_COUNT && files.hasNext()) {
+        indexReads.add(
+            scan.scope
+                .table()
+                .getReaders()
+                .openReader(files.next())
+                .thenCompose(this::planRequests));
+      }
+      if (unsentRequests.poll() instanceof Request request) {
+        responses.add(request.reader.fetchRows(scan.columns, request.rows, ReadPriority.SCAN));
+        responseFiles.add(request.reader.getFile());
+      } else if (indexReads.isEmpty()) {
+        return;
+      } else {
+        unsentRequests.addAll(context.await(indexReads.remove()));
+      }
+    }
+  }
+
+  private CompletableFuture<List<Request>> planRequests(DataFileReader reader) {
+    DataFile file = reader.getFile();
+    int maxRowCount =
+        Math.clamp(MAX_REQUEST_BYTES * file.rowCount() / file.sizeBytes(), 1, Integer.MAX_VALUE);
+    return reader
+        .findRowsByPageTimes(
+            slice.shard().buckets(), slice::overlapsTimes, FileReaders.INDEX_PRIORITY)
+        .thenApply(ranges -> partitionRows(reader, ranges, maxRowCount));
+  }
+
+  private static List<Request> partitionRows(
+      DataFileReader reader, List<RowRange> ranges, int maxRowCount) {
+    List<Request> requests = new ArrayList<>();
+    int remainingCount = 0;
+    for (RowRange range : ranges) {
+      for (int start = range.start(); start < range.end(); ) {
+        if (remainingCount == 0) {
+          requests.add(new Request(reader, new ArrayList<>()));
+          remainingCount = maxRowCount;
+        }
+        int rowCount = Math.min(remainingCount, range.end() - start);
+        requests.getLast().rows.add(new RowRange(start, start + rowCount));
+        start += rowCount;
+        remainingCount -= rowCount;
+      }
+    }
+    return requests;
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+}

@@ -1,0 +1,69 @@
+package io.loglake.scan.streaming;
+
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.engine.plan.Expressions;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.task.ScanPipeline;
+import io.loglake.scan.task.ScanPredicates;
+import io.loglake.scan.task.ScanScope;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A pipeline in terms of the stored columns that it reads. */
+final class PageScan {
+  static final int TIME_INDEX = 1;
+
+  final ScanScope scope;
+  final TimeRange times;
+
+  /** The bucket key, the time, and the other columns that the expressions refer to. */
+  final List<Column> columns = new ArrayList<>();
+
+  /** The conjuncts that {@link #times} does not express. */
+  final List<Expression> conjuncts;
+
+  final List<Expression> outputs;
+
+  /** {@code predicates} are those of {@code pipeline}, and must not restrict the keys. */
+  PageScan(ScanScope scope, ScanPipeline pipeline, ScanPredicates predicates) {
+    this.scope = scope;
+    times = predicates.times();
+    TableSchema schema = scope.getSchema();
+    columns.add(schema.getColumn(schema.bucketFieldId()));
+    columns.add(schema.getColumn(schema.timeFieldId()));
+    conjuncts = bindColumns(pipeline, predicates.residual());
+    outputs = bindColumns(pipeline, pipeline.outputs());
+  }
+
+  /** Returns the output of the pipeline for the rows of {@code slice}. */
+  BatchStream openRows(ShardSlice slice) {
+    PlanNode input = new PlanNode.Input(0, columns.stream().map(Column::type).toList());
+    return scope.executeOver(new PlanNode.Project(input, outputs), new PageStream(this, slice));
+  }
+
+  private List<Expression> bindColumns(ScanPipeline pipeline, List<Expression> expressions) {
+    return expressions.stream()
+        .map(
+            expression ->
+                Expressions.replaceColumns(
+                    expression,
+                    reference ->
+                        new ColumnReference(
+                            addColumn(pipeline.scan().columns().get(reference.index())),
+                            reference.type())))
+        .toList();
+  }
+
+  /** Returns the index of {@code column} in {@link #columns}. */
+  private int addColumn(Column column) {
+    if (!columns.contains(column)) {
+      columns.add(column);
+    }
+    return columns.indexOf(column);
+  }
+}

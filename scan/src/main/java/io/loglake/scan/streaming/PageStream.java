@@ -1,0 +1,94 @@
+package io.loglake.scan.streaming;
+
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.LongVector;
+import io.loglake.engine.expression.Evaluator;
+import io.loglake.engine.expression.ExpressionCompiler;
+import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.plan.Expressions;
+import io.loglake.format.FetchedRows;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a slice that satisfy the conjuncts of a scan, one page at a time. Columns that no
+ * conjunct reads are decoded only in pages that have such a row.
+ */
+final class PageStream implements BatchStream {
+  private final ShardSlice slice;
+  private final PageFetcher fetcher;
+  private final int columnCount;
+  private final @Nullable Evaluator predicate;
+  private final BitSet predicateColumns = new BitSet();
+  private final BitSet outputColumns = new BitSet();
+  private int[] positions = new int[0];
+  private int[] matches = new int[0];
+
+  PageStream(PageScan scan, ShardSlice slice) {
+    this.slice = slice;
+    columnCount = scan.columns.size();
+    predicate =
+        scan.conjuncts.isEmpty()
+            ? null
+            : ExpressionCompiler.compile(
+                scan.conjuncts.size() == 1
+                    ? scan.conjuncts.getFirst()
+                    : new Call("and", scan.conjuncts, DataType.BOOLEAN));
+    scan.conjuncts.forEach(conjunct -> predicateColumns.or(Expressions.findColumns(conjunct)));
+    scan.outputs.forEach(output -> outputColumns.or(Expressions.findColumns(output)));
+    fetcher = new PageFetcher(scan, slice);
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    while (fetcher.readPage() instanceof FetchedRows rows) {
+      DecodedPage page = new DecodedPage(rows, columnCount);
+      int rowCount = selectRows(page, rows.getRowCount());
+      if (rowCount > 0) {
+        return page.gatherRows(outputColumns, positions, rowCount);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the number of selected rows. Unless that is all, {@link #positions} has them. */
+  private int selectRows(DecodedPage page, int pageRowCount) {
+    if (positions.length < pageRowCount) {
+      positions = new int[pageRowCount];
+      matches = new int[pageRowCount];
+    }
+    int rowCount =
+        fetcher.needsTimeFilter()
+            ? selectTimes((LongVector) page.getColumn(PageScan.TIME_INDEX))
+            : pageRowCount;
+    if (predicate == null || rowCount == 0) {
+      return rowCount;
+    }
+    Batch candidates = page.gatherRows(predicateColumns, positions, rowCount);
+    if (rowCount == pageRowCount) {
+      return predicate.selectRows(candidates, positions);
+    }
+    int matchCount = predicate.selectRows(candidates, matches);
+    for (int index = 0; index < matchCount; index++) {
+      positions[index] = positions[matches[index]];
+    }
+    return matchCount;
+  }
+
+  private int selectTimes(LongVector times) {
+    int rowCount = 0;
+    for (int row = 0; row < times.size(); row++) {
+      positions[rowCount] = row;
+      rowCount +=
+          slice.containsTime(times.isNull(row) ? Long.MIN_VALUE : times.values()[row]) ? 1 : 0;
+    }
+    return rowCount;
+  }
+
+  @Override
+  public void close() {
+    fetcher.close();
+  }
+}

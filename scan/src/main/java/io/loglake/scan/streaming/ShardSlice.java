@@ -1,0 +1,94 @@
+package io.loglake.scan.streaming;
+
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The rows of {@code shard} whose time is in {@code times}. */
+record ShardSlice(Shard shard, TimeRange times) {
+  /** Returns the oldest file first, so that the rows of a key are nearly in time order. */
+  List<DataFile> listFiles(TableSnapshot snapshot) {
+    return snapshot.findFiles(shard.buckets(), times).stream()
+        .filter(file -> shard.overlapsTimes(file.times()))
+        .sorted(Comparator.comparingLong(file -> file.times().maxMillis()))
+        .toList();
+  }
+
+  boolean overlapsTimes(TimeRange other) {
+    return times.overlaps(other) && shard.overlapsTimes(other);
+  }
+
+  boolean containsTimes(TimeRange other) {
+    return shard.stripeCount() == 1
+        && times.minMillis() <= other.minMillis()
+        && other.maxMillis() <= times.maxMillis();
+  }
+
+  boolean containsTime(long timeMillis) {
+    return times.minMillis() <= timeMillis
+        && timeMillis <= times.maxMillis()
+        && (shard.stripeCount() == 1 || shard.containsTime(timeMillis));
+  }
+
+  /** Assumes that the rows of a file are uniform in time. */
+  double estimateRowCount(TableSnapshot snapshot) {
+    double rowCount = 0;
+    for (DataFile file : snapshot.findFiles(shard.buckets(), times)) {
+      TimeRange span = file.times();
+      double overlapMillis =
+          (double) Math.min(span.maxMillis(), times.maxMillis())
+              - Math.max(span.minMillis(), times.minMillis());
+      // A NULL time hides the start of the file's range.
+      double share =
+          span.minMillis() == Long.MIN_VALUE
+              ? 1
+              : (overlapMillis + 1) / ((double) span.maxMillis() - span.minMillis() + 1);
+      rowCount += share * estimateBucketRows(file);
+    }
+    return rowCount;
+  }
+
+  /**
+   * Returns slices that each have one bucket, or about {@code maxRowCount} rows of {@code files} at
+   * most.
+   */
+  Stream<ShardSlice> splitByBucket(List<DataFile> files, long maxRowCount) {
+    BucketRange buckets = shard.buckets();
+    if (buckets.getBucketCount() == 1 || estimateBucketRows(files) <= maxRowCount) {
+      return Stream.of(this);
+    }
+    int middle = buckets.start() + buckets.getBucketCount() / 2;
+    return Stream.of(
+            new BucketRange(buckets.start(), middle), new BucketRange(middle, buckets.end()))
+        .map(
+            half ->
+                new ShardSlice(new Shard(half, shard.stripeIndex(), shard.stripeCount()), times))
+        .flatMap(half -> half.splitByBucket(files, maxRowCount));
+  }
+
+  /** Estimates the rows of {@code shard} in {@code files}, whatever their time. */
+  double estimateBucketRows(List<DataFile> files) {
+    return files.stream().mapToDouble(this::estimateBucketRows).sum();
+  }
+
+  private double estimateBucketRows(DataFile file) {
+    BucketRange buckets = shard.buckets();
+    double hotRowCount = 0;
+    double uniformRowCount = (double) file.rowCount();
+    for (Map.Entry<Integer, Long> hotBucket : file.hotBucketRowCounts().entrySet()) {
+      uniformRowCount -= hotBucket.getValue();
+      hotRowCount += buckets.contains(hotBucket.getKey()) ? hotBucket.getValue() : 0;
+    }
+    int overlap =
+        Math.min(buckets.end(), file.buckets().end())
+            - Math.max(buckets.start(), file.buckets().start());
+    return (hotRowCount + uniformRowCount * Math.max(0, overlap) / file.buckets().getBucketCount())
+        / shard.stripeCount();
+  }
+}
