@@ -271,6 +271,20 @@ public final class DataFileReader {
             });
   }
 
+  /** Returns the time bounds of each page that has rows of {@code buckets}. */
+  public CompletableFuture<List<TimeRange>> findPageTimes(
+      BucketRange buckets, ReadPriority priority) {
+    return loadSegments(segment -> segment.buckets().overlaps(buckets), priority)
+        .thenCombine(
+            findBucketRows(buckets, priority),
+            (loaded, rows) ->
+                loaded.values().stream()
+                    .flatMap(segment -> segment.pages().stream())
+                    .filter(page -> page.rows().overlaps(rows))
+                    .map(IndexSegment.Page::times)
+                    .toList());
+  }
+
   /** Fetches the rows of {@link #findRows}. */
   public CompletableFuture<FetchedRows> fetchBuckets(
       List<Column> columns, BucketRange buckets, TimeRange times, ReadPriority priority) {

@@ -77,13 +77,18 @@ public class ScanService implements AutoCloseable {
    * of other tables.
    */
   public PlanSource createSource(TableSnapshot snapshot, List<Shard> shards, QueryContext context) {
+    return createSource(snapshot, shards, context, streamingPolicy);
+  }
+
+  PlanSource createSource(
+      TableSnapshot snapshot, List<Shard> shards, QueryContext context, StreamingPolicy policy) {
     TableCache table = cache.getTable(snapshot);
     return new LeasingSource(
         table,
         dictionaries ->
             new ShardSource(
                 new ScanScope(table, dictionaries, snapshot, shards, List.of(), context, resources),
-                streamingPolicy));
+                policy));
   }
 
   /** Receives every commit in order. Does not block. */

@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 record ShardSource(ScanScope scope, StreamingPolicy streamingPolicy) implements PlanSource {
   @Override
   public @Nullable BatchStream tryOpen(PlanNode node) {
+    if (StreamingPath.tryMatch(scope, node, streamingPolicy) instanceof StreamingPath path) {
+      return path.tryOpen();
+    }
     BatchStream cohortRows = scope.resources().usesKernels ? CohortPath.tryOpen(scope, node) : null;
     if (cohortRows != null) {
       return cohortRows;
-    }
-    if (StreamingPath.tryMatch(scope, node, streamingPolicy) instanceof StreamingPath path) {
-      return path.tryOpen();
     }
     if (scope.resources().usesKernels && FunnelPath.matches(node)) {
       return FunnelPath.tryOpen(scope, node);

@@ -18,6 +18,7 @@ import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.Plans.Measure;
+import io.loglake.scan.streaming.StreamingPolicy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -143,10 +144,15 @@ class FunnelDifferentialTest {
 
   private void checkPlan(TestTable table, Shard shard, List<Batch> rows, PlanNode plan) {
     SimpleQueryContext context = new SimpleQueryContext();
-    assertThat(
-            TestTable.countRows(table.execute(plan, table.getSnapshot(), List.of(shard), context)))
-        .as("shard=%s, plan=%s", shard, plan)
-        .isEqualTo(TestTable.countRows(TestTable.executeGeneric(plan, rows)));
+    Map<List<Object>, Long> expected = TestTable.countRows(TestTable.executeGeneric(plan, rows));
+    for (StreamingPolicy policy : List.of(StreamingPolicy.NEVER, StreamingPolicy.ALWAYS)) {
+      assertThat(
+              TestTable.countRows(
+                  table.execute(plan, table.getSnapshot(), List.of(shard), context, policy)))
+          .as("policy=%s, shard=%s, plan=%s", policy, shard, plan)
+          .isEqualTo(expected);
+    }
+    assertThat(context.getCount(Counter.PATH_STREAMED)).as("plan=%s", plan).isOne();
     assertThat(context.getCount(Counter.PATH_FUNNEL)).as("plan=%s", plan).isOne();
     rowPathCount += context.getCount(Counter.PATH_FUNNEL_ROWS);
   }

@@ -7,7 +7,9 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.vector.Batch;
+import io.loglake.engine.memory.SimpleQueryContext;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.streaming.StreamingPolicy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,6 +86,12 @@ class ScanDifferentialTest {
     for (int index = 0; index < 10; index++) {
       PlanNode plan = index < 6 ? workload.createPlan() : workload.createFilteredAggregate();
       Map<List<Object>, Long> expected = TestTable.countRows(TestTable.executeGeneric(plan, rows));
+      assertThat(
+              TestTable.countRows(
+                  table.execute(
+                      plan, snapshot, shards, new SimpleQueryContext(), StreamingPolicy.ALWAYS)))
+          .as("streamed: version=%d, shards=%s, plan=%s", snapshot.version(), shards, plan)
+          .isEqualTo(expected);
       // The third use of a predicate or a funnel builds its index, and the fourth finds it.
       for (int repetition = 0; repetition < 4; repetition++) {
         assertThat(TestTable.countRows(table.execute(plan, snapshot, shards)))

@@ -28,6 +28,7 @@ import io.loglake.engine.plan.PlanNode;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
+import io.loglake.scan.streaming.StreamingPolicy;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
@@ -237,6 +238,18 @@ final class TestTable implements AutoCloseable {
       PlanNode plan, TableSnapshot snapshot, List<Shard> shards, QueryContext context) {
     return collectRows(
         plan, Engine.execute(plan, service.createSource(snapshot, shards, context), context));
+  }
+
+  /** Runs {@code plan} with {@code policy} in place of the service's. */
+  List<List<Object>> execute(
+      PlanNode plan,
+      TableSnapshot snapshot,
+      List<Shard> shards,
+      QueryContext context,
+      StreamingPolicy policy) {
+    return collectRows(
+        plan,
+        Engine.execute(plan, service.createSource(snapshot, shards, context, policy), context));
   }
 
   /** Runs {@code plan}, whose scan has all columns, in the generic engine over {@code rows}. */

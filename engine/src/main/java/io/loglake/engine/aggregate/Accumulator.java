@@ -11,6 +11,9 @@ public interface Accumulator {
   /** Adds row {@code i} of {@code arguments} to group {@code groups[i]}. */
   void addRows(int[] groups, Batch arguments);
 
+  /** Notes that the first argument of all later rows exceeds that of all rows so far. */
+  default void finishInterval() {}
+
   /**
    * Returns the results of the groups {@code start..start + count}. Rows may still be added
    * afterward.

@@ -106,14 +106,45 @@ final class FunnelAccumulator implements Accumulator {
   }
 
   @Override
-  public ColumnVector getResults(int start, int count) {
+  public void finishInterval() {
+    // A partial state may be merged with events of any time.
+    if (step != AggregateStep.COMPLETE || needsStepTimes || !funnel.modes().isEmpty()) {
+      return;
+    }
+    GroupIndex events = getIndex();
+    for (int group = 0; group < groupCount; group++) {
+      int groupSize = loadEvents(events, group);
+      int keptCount = matcher.compactEvents(groupTimes, groupMasks, groupSize);
+      for (int event = 0; event < groupSize; event++) {
+        int position = events.positions()[events.offsets()[group] + event];
+        eventTimes[position] = groupTimes[event];
+        eventMasks[position] = event < keptCount ? groupMasks[event] : 0;
+      }
+    }
+    discardIndex();
+    int previousCount = eventCount;
+    eventCount = 0;
+    for (int event = 0; event < previousCount; event++) {
+      if (eventMasks[event] != 0) {
+        appendEvent(eventGroups[event], eventTimes[event], eventMasks[event]);
+      }
+    }
+  }
+
+  private GroupIndex getIndex() {
     if (index == null) {
       memory.reserve(Integer.BYTES * ((long) eventCount + groupCount));
       index = GroupIndex.create(eventGroups, eventCount, groupCount);
     }
+    return index;
+  }
+
+  @Override
+  public ColumnVector getResults(int start, int count) {
+    GroupIndex events = getIndex();
     VectorBuilder results = new VectorBuilder(resultType);
     for (int group = start; group < start + count; group++) {
-      int groupSize = loadEvents(index, group);
+      int groupSize = loadEvents(events, group);
       if (step.writesStates()) {
         results.appendValue(
             matcher.encodeState(groupTimes, groupMasks, 0, groupSize, needsStepTimes));

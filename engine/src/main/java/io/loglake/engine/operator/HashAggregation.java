@@ -13,6 +13,7 @@ import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A group table with the accumulators of all calls. */
@@ -66,6 +67,18 @@ final class HashAggregation {
     for (int index = 0; index < accumulators.size(); index++) {
       accumulators.get(index).ensureGroups(table.getGroupCount());
       callInputs.get(index).addRows(accumulators.get(index), groups, batch);
+    }
+  }
+
+  /**
+   * Calls {@link Accumulator#finishInterval} where the first argument is in {@code timeColumns}.
+   */
+  void finishInterval(Set<Integer> timeColumns) {
+    for (int index = 0; index < accumulators.size(); index++) {
+      List<Integer> arguments = node.calls().get(index).arguments();
+      if (!arguments.isEmpty() && timeColumns.contains(arguments.getFirst())) {
+        accumulators.get(index).finishInterval();
+      }
     }
   }
 

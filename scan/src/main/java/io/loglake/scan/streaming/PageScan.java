@@ -13,13 +13,18 @@ import io.loglake.scan.task.ScanPredicates;
 import io.loglake.scan.task.ScanScope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A pipeline in terms of the stored columns that it reads. */
 final class PageScan {
+  static final int KEY_INDEX = 0;
   static final int TIME_INDEX = 1;
 
   final ScanScope scope;
   final TimeRange times;
+  final boolean isLookup;
 
   /** The bucket key, the time, and the other columns that the expressions refer to. */
   final List<Column> columns = new ArrayList<>();
@@ -29,21 +34,36 @@ final class PageScan {
 
   final List<Expression> outputs;
 
-  /** {@code predicates} are those of {@code pipeline}, and must not restrict the keys. */
-  PageScan(ScanScope scope, ScanPipeline pipeline, ScanPredicates predicates) {
+  PageScan(ScanScope scope, ScanPipeline pipeline) {
     this.scope = scope;
+    ScanPredicates predicates =
+        ScanPredicates.extract(
+            scope.getSchema(), pipeline.scan().columns(), pipeline.getPredicate());
+    isLookup = predicates.keys() != null;
     times = predicates.times();
     TableSchema schema = scope.getSchema();
     columns.add(schema.getColumn(schema.bucketFieldId()));
     columns.add(schema.getColumn(schema.timeFieldId()));
-    conjuncts = bindColumns(pipeline, predicates.residual());
+    conjuncts = bindColumns(pipeline, isLookup ? pipeline.conjuncts() : predicates.residual());
     outputs = bindColumns(pipeline, pipeline.outputs());
   }
 
   /** Returns the output of the pipeline for the rows of {@code slice}. */
   BatchStream openRows(ShardSlice slice) {
     PlanNode input = new PlanNode.Input(0, columns.stream().map(Column::type).toList());
-    return scope.executeOver(new PlanNode.Project(input, outputs), new PageStream(this, slice));
+    return scope.executeOver(
+        new PlanNode.Project(input, outputs), new PageStream(this, slice.intersectTimes(times)));
+  }
+
+  /** Returns the indexes of the outputs that are the column {@code columnIndex}. */
+  Set<Integer> findOutputs(int columnIndex) {
+    return IntStream.range(0, outputs.size())
+        .filter(
+            index ->
+                outputs.get(index) instanceof ColumnReference reference
+                    && reference.index() == columnIndex)
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   private List<Expression> bindColumns(ScanPipeline pipeline, List<Expression> expressions) {

@@ -5,6 +5,7 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,38 @@ record ShardSlice(Shard shard, TimeRange times) {
         .filter(file -> shard.overlapsTimes(file.times()))
         .sorted(Comparator.comparingLong(file -> file.times().maxMillis()))
         .toList();
+  }
+
+  ShardSlice intersectTimes(TimeRange other) {
+    return new ShardSlice(
+        shard,
+        new TimeRange(
+            Math.max(times.minMillis(), other.minMillis()),
+            Math.min(times.maxMillis(), other.maxMillis())));
+  }
+
+  /**
+   * Returns ascending time intervals, in each of which about {@code pageCount} of {@code pageTimes}
+   * end.
+   */
+  List<ShardSlice> splitByTime(List<TimeRange> pageTimes, int pageCount) {
+    long[] pageEnds =
+        pageTimes.stream()
+            .filter(this::overlapsTimes)
+            .mapToLong(TimeRange::maxMillis)
+            .filter(end -> end < times.maxMillis())
+            .sorted()
+            .toArray();
+    List<ShardSlice> intervals = new ArrayList<>();
+    long startMillis = times.minMillis();
+    for (int index = pageCount - 1; index < pageEnds.length; index += pageCount) {
+      if (pageEnds[index] >= startMillis) {
+        intervals.add(new ShardSlice(shard, new TimeRange(startMillis, pageEnds[index])));
+        startMillis = pageEnds[index] + 1;
+      }
+    }
+    intervals.add(new ShardSlice(shard, new TimeRange(startMillis, times.maxMillis())));
+    return intervals;
   }
 
   boolean overlapsTimes(TimeRange other) {

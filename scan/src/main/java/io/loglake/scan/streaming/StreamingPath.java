@@ -1,14 +1,25 @@
 package io.loglake.scan.streaming;
 
+import io.loglake.cache.source.FileReaders;
+import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.AggregateSplit;
+import io.loglake.engine.AggregateSplitter;
+import io.loglake.engine.Engine;
+import io.loglake.engine.aggregate.AggregateStep;
 import io.loglake.engine.memory.QueryContext.Counter;
+import io.loglake.engine.operator.IntervalAggregation;
 import io.loglake.engine.operator.LazyStream;
+import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.format.DataFileWriter;
 import io.loglake.scan.task.ScanPipeline;
-import io.loglake.scan.task.ScanPredicates;
 import io.loglake.scan.task.ScanScope;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -22,58 +33,70 @@ public final class StreamingPath {
 
   private final ScanScope scope;
   private final PlanNode node;
-  private final ScanPipeline pipeline;
   private final PageScan scan;
 
-  private StreamingPath(PlanNode node, ScanPipeline pipeline, PageScan scan) {
+  private StreamingPath(PlanNode node, PageScan scan) {
     this.node = node;
-    this.pipeline = pipeline;
     this.scan = scan;
     scope = scan.scope;
   }
 
-  /** Returns null unless {@code node} is aggregates, filters and projections over such a scan. */
+  /** Returns null unless {@code node} is such a scan, or has one as its leftmost leaf. */
   public static @Nullable StreamingPath tryMatch(
       ScanScope scope, PlanNode node, StreamingPolicy policy) {
     PlanNode input = node;
     ScanPipeline pipeline = scope.tryMatchPipeline(input);
-    while (pipeline == null
-        && (input instanceof PlanNode.Aggregate
-            || input instanceof PlanNode.Project
-            || input instanceof PlanNode.Filter)) {
+    while (pipeline == null && !input.getChildren().isEmpty()) {
       input = input.getChildren().getFirst();
       pipeline = scope.tryMatchPipeline(input);
     }
     if (pipeline == null || !scope.cohorts().isEmpty()) {
       return null;
     }
-    ScanPredicates predicates =
-        ScanPredicates.extract(
-            scope.getSchema(), pipeline.scan().columns(), pipeline.getPredicate());
-    if (predicates.keys() != null) {
+    // The search for the newest rows reads few segments. If it declines, the scan is offered next.
+    if (node instanceof PlanNode.Sort sort && sort.input().equals(input)) {
       return null;
     }
-    PageScan scan = new PageScan(scope, pipeline, predicates);
-    return policy.shouldStream(scan) ? new StreamingPath(node, pipeline, scan) : null;
+    PageScan scan = new PageScan(scope, pipeline);
+    return !scan.isLookup && policy.shouldStream(scan) ? new StreamingPath(node, scan) : null;
   }
 
   /** Returns null if the engine must compute the node from its input. */
   public @Nullable BatchStream tryOpen() {
     if (scope.tryMatchPipeline(node) != null) {
-      return concatenateSlices(startScan(), scan::openRows);
+      return new LazyStream(deferStreams(startScan(), scan::openRows));
     }
-    if (node instanceof PlanNode.Aggregate aggregate
-        && scope.tryMatchPipeline(aggregate.input()) != null
-        && aggregate.groupColumns().stream().anyMatch(this::isBucketKey)) {
-      return concatenateSlices(
-          startScan().flatMap(this::splitByBucket), slice -> aggregateSlice(aggregate, slice));
-    }
-    return null;
+    return node instanceof PlanNode.Aggregate aggregate
+            && scope.tryMatchPipeline(aggregate.input()) != null
+        ? tryOpenAggregate(aggregate)
+        : null;
   }
 
-  private boolean isBucketKey(int outputIndex) {
-    return pipeline.isColumn(
-        pipeline.outputs().get(outputIndex), scope.getSchema().bucketFieldId());
+  /** Returns null unless the state of {@code aggregate} grows with the number of keys. */
+  private @Nullable BatchStream tryOpenAggregate(PlanNode.Aggregate aggregate) {
+    Set<Integer> keyColumns = scan.findOutputs(PageScan.KEY_INDEX);
+    if (!Collections.disjoint(aggregate.groupColumns(), keyColumns)) {
+      return openBucketRanges(slice -> aggregateByKey(aggregate, slice));
+    }
+    List<AggregateCall> distinctCalls =
+        aggregate.calls().stream().filter(AggregateCall::distinct).toList();
+    if (distinctCalls.isEmpty()
+        || distinctCalls.stream()
+            .anyMatch(call -> Collections.disjoint(call.arguments(), keyColumns))
+        || aggregate.calls().stream()
+            .anyMatch(call -> AggregateStep.parseStep(call.function()) != AggregateStep.COMPLETE)) {
+      return null;
+    }
+    return AggregateSplitter.split(aggregate, keyColumns)
+        .map(this::combineBucketRanges)
+        .orElse(null);
+  }
+
+  private BatchStream combineBucketRanges(AggregateSplit split) {
+    PlanNode partial = split.getPartial();
+    return scope.executeOver(
+        split.createFinish(split.createCombine(new PlanNode.Input(0, partial.getOutputTypes()))),
+        openBucketRanges(slice -> executePlan(partial, slice)));
   }
 
   /** Counts the scan and its files, and returns one slice for each shard. */
@@ -94,27 +117,71 @@ public final class StreamingPath {
     return slices.stream();
   }
 
-  private long getMaxSliceRows() {
+  private int getMaxSliceRows() {
     return Math.clamp(
         scope.context().getOperatorMemoryShare() / STATE_BYTES_PER_ROW,
         1,
         scope.table().getSegmentRows());
   }
 
-  private Stream<ShardSlice> splitByBucket(ShardSlice slice) {
-    return slice.splitByBucket(slice.listFiles(scope.snapshot()), getMaxSliceRows());
+  private BatchStream openBucketRanges(Function<ShardSlice, BatchStream> opener) {
+    return new LazyStream(
+        deferStreams(
+            startScan()
+                .flatMap(
+                    slice ->
+                        slice.splitByBucket(slice.listFiles(scope.snapshot()), getMaxSliceRows())),
+            opener));
   }
 
   /** No group spans two bucket ranges, so the results of a slice are final. */
-  private BatchStream aggregateSlice(PlanNode.Aggregate aggregate, ShardSlice slice) {
-    return scope.executeOver(
-        aggregate.withChildren(List.of(new PlanNode.Input(0, aggregate.input().getOutputTypes()))),
-        scan.openRows(slice));
+  private BatchStream aggregateByKey(PlanNode.Aggregate aggregate, ShardSlice slice) {
+    List<DataFile> files = slice.listFiles(scope.snapshot());
+    if (slice.estimateBucketRows(files) <= getMaxSliceRows()
+        || aggregate.calls().stream()
+            .noneMatch(call -> call.function().equals(AggregateCall.FUNNEL_FUNCTION))) {
+      return executePlan(aggregate, slice);
+    }
+    List<TimeRange> pageTimes = new ArrayList<>();
+    for (DataFile file : files) {
+      pageTimes.addAll(
+          scope
+              .context()
+              .await(
+                  scope
+                      .table()
+                      .getReaders()
+                      .openReader(file)
+                      .thenCompose(
+                          reader ->
+                              reader.findPageTimes(
+                                  slice.shard().buckets(), FileReaders.INDEX_PRIORITY))));
+    }
+    List<ShardSlice> intervals =
+        slice.splitByTime(
+            pageTimes, Math.ceilDiv(getMaxSliceRows(), DataFileWriter.COMPACTED_PAGE_ROWS));
+    return new IntervalAggregation(
+        aggregate,
+        scan.findOutputs(PageScan.TIME_INDEX),
+        deferStreams(intervals.stream(), scan::openRows),
+        scope.context());
   }
 
-  private static BatchStream concatenateSlices(
+  /**
+   * Runs {@code plan} on the rows of {@code slice}, which the engine may read in several passes.
+   */
+  private BatchStream executePlan(PlanNode plan, ShardSlice slice) {
+    return Engine.execute(
+        plan,
+        input ->
+            scope.tryMatchPipeline(input) instanceof ScanPipeline pipeline
+                ? new PageScan(scope, pipeline).openRows(slice)
+                : null,
+        scope.context());
+  }
+
+  private static List<Supplier<BatchStream>> deferStreams(
       Stream<ShardSlice> slices, Function<ShardSlice, BatchStream> opener) {
-    return new LazyStream(
-        slices.<Supplier<BatchStream>>map(slice -> () -> opener.apply(slice)).toList());
+    return slices.<Supplier<BatchStream>>map(slice -> () -> opener.apply(slice)).toList();
   }
 }
