@@ -1,5 +1,7 @@
 package io.loglake.format;
 
+import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
@@ -54,6 +56,21 @@ public record DensePage(ColumnVector values, long @Nullable [] presence, int row
   /** Returns a value or NULL for each row. */
   public ColumnVector toVector() {
     return presence == null ? values : values.gather(listValueIndexes(), rowCount);
+  }
+
+  /** Returns the ascending {@code rows[0..count)} as a vector of the column's {@code type}. */
+  public ColumnVector gatherRows(DataType type, int[] rows, int count) {
+    int[] indexes = presence == null ? rows : new int[count];
+    for (int index = 0, word = 0, rank = 0; presence != null && index < count; index++) {
+      int row = rows[index];
+      while (word < row >>> 6) {
+        rank += Long.bitCount(presence[word++]);
+      }
+      long bitsUpToRow = presence[word] << ~row;
+      indexes[index] = (rank + Long.bitCount(bitsUpToRow) - 1) | (int) (~bitsUpToRow >> 63);
+    }
+    ColumnVector result = values.gather(indexes, count);
+    return type.kind() == TypeKind.DOUBLE ? FetchedRows.toDoubles((LongVector) result) : result;
   }
 
   /** Returns the index of each row in {@code values}, or -1 for NULL. */

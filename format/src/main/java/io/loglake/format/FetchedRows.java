@@ -148,12 +148,7 @@ public final class FetchedRows {
                   chunk.decodeMaps(
                       Objects.requireNonNull(chunksByFieldId.get(leaves.getLast().fieldId())),
                       codec);
-              case DOUBLE -> {
-                LongVector bits = chunk.decodeNumbers(Long.BYTES, rowCount, null, codec);
-                double[] values = new double[rowCount];
-                Arrays.setAll(values, row -> Double.longBitsToDouble(bits.values()[row]));
-                yield new DoubleVector(values, bits.nulls(), rowCount);
-              }
+              case DOUBLE -> toDoubles(chunk.decodeNumbers(Long.BYTES, rowCount, null, codec));
               default ->
                   chunk.decodeNumbers(NumberCodec.getValueBytes(type), rowCount, unused, codec);
             });
@@ -181,6 +176,12 @@ public final class FetchedRows {
     return keys == null || values == null || keys.pages().size() != 1
         ? null
         : decoder.decode(codec -> new MapPage(keys, values, unused, codec));
+  }
+
+  static DoubleVector toDoubles(LongVector bits) {
+    double[] values = new double[bits.size()];
+    Arrays.setAll(values, row -> Double.longBitsToDouble(bits.values()[row]));
+    return new DoubleVector(values, bits.nulls(), bits.size());
   }
 
   private ColumnVector createNulls(DataType type) {

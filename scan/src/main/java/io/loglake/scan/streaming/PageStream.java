@@ -1,5 +1,6 @@
 package io.loglake.scan.streaming;
 
+import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class PageStream implements BatchStream {
   private final ShardSlice slice;
   private final PageFetcher fetcher;
-  private final int columnCount;
+  private final DecodedPage page;
   private final @Nullable Evaluator predicate;
   private final BitSet predicateColumns = new BitSet();
   private final BitSet outputColumns = new BitSet();
@@ -28,7 +29,7 @@ final class PageStream implements BatchStream {
 
   PageStream(PageScan scan, ShardSlice slice) {
     this.slice = slice;
-    columnCount = scan.columns.size();
+    page = new DecodedPage(scan.columns.stream().map(Column::type).toList());
     predicate =
         scan.conjuncts.isEmpty()
             ? null
@@ -44,8 +45,8 @@ final class PageStream implements BatchStream {
   @Override
   public @Nullable Batch readBatch() {
     while (fetcher.readPage() instanceof FetchedRows rows) {
-      DecodedPage page = new DecodedPage(rows, columnCount);
-      int rowCount = selectRows(page, rows.getRowCount());
+      page.setRows(rows);
+      int rowCount = selectRows(rows.getRowCount());
       if (rowCount > 0) {
         return page.gatherRows(outputColumns, positions, rowCount);
       }
@@ -54,7 +55,7 @@ final class PageStream implements BatchStream {
   }
 
   /** Returns the number of selected rows. Unless that is all, {@link #positions} has them. */
-  private int selectRows(DecodedPage page, int pageRowCount) {
+  private int selectRows(int pageRowCount) {
     if (positions.length < pageRowCount) {
       positions = new int[pageRowCount];
       matches = new int[pageRowCount];
