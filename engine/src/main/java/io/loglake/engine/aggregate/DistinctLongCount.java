@@ -8,6 +8,12 @@ import java.util.Arrays;
 
 /** {@code count(DISTINCT x)} of a long-backed type. */
 final class DistinctLongCount implements Accumulator {
+  private static final int RECENT_PAIR_COUNT = 64;
+
+  /** Input that is sorted by the argument repeats pairs, which need not be hashed again. */
+  private final int[] recentGroups = new int[RECENT_PAIR_COUNT];
+
+  private final long[] recentValues = new long[RECENT_PAIR_COUNT];
   private final MemoryAccount memory;
   private final DistinctPairs pairs;
   private long[] counts = new long[0];
@@ -15,6 +21,7 @@ final class DistinctLongCount implements Accumulator {
 
   DistinctLongCount(MemoryAccount memory) {
     this.memory = memory;
+    Arrays.fill(recentGroups, -1);
     pairs = new DistinctPairs(memory);
   }
 
@@ -27,8 +34,13 @@ final class DistinctLongCount implements Accumulator {
   public void addRows(int[] groups, Batch arguments) {
     LongVector input = (LongVector) arguments.getColumn(0);
     for (int row = 0; row < arguments.rowCount(); row++) {
-      if (!input.isNull(row)) {
-        pairs.addPair(groups[row], input.values()[row]);
+      int group = groups[row];
+      long value = input.values()[row];
+      int slot = group & (RECENT_PAIR_COUNT - 1);
+      if (!input.isNull(row) && (recentValues[slot] != value || recentGroups[slot] != group)) {
+        recentGroups[slot] = group;
+        recentValues[slot] = value;
+        pairs.addPair(group, value);
       }
     }
     hasUncountedPairs = true;
