@@ -6,6 +6,7 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
+import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.VectorBuilder;
 import io.loglake.engine.hash.DictionaryCache;
 import io.loglake.engine.memory.BatchTooLargeException;
@@ -14,6 +15,7 @@ import io.loglake.engine.memory.VectorConcatenation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,24 @@ final class DictionaryNode implements ExpressionNode {
 
   @Override
   public ColumnVector evaluateRows(SelectionVector rows) {
+    return readResults(
+        rows, function::evaluate, positions -> gatherResults(positions, rows.count()));
+  }
+
+  @Override
+  public int selectTrue(SelectionVector rows, int[] indexes) {
+    return readResults(
+        rows,
+        input -> function.selectRows(input, indexes),
+        positions -> selectTrueResults(positions, indexes));
+  }
+
+  /**
+   * Passes each row's position in {@code results} to {@code reader}, or an input without a cached
+   * dictionary to {@code fallback}.
+   */
+  private <T> T readResults(
+      SelectionVector rows, Function<Batch, T> fallback, Function<int[], T> reader) {
     int count = rows.count();
     ColumnVector input = source.evaluateRows(rows);
     int[] slots =
@@ -61,10 +81,10 @@ final class DictionaryNode implements ExpressionNode {
             ? cache.findSlots(encoded.dictionary(), count)
             : null;
     if (slots == null) {
-      return function.evaluate(new Batch(List.of(input), count));
+      return fallback.apply(new Batch(List.of(input), count));
     }
     try {
-      return evaluateCodes((DictionaryVector) input, count, slots);
+      return reader.apply(evaluateCodes((DictionaryVector) input, count, slots));
     } finally {
       reserveOrDiscardCache(slots);
     }
@@ -100,7 +120,7 @@ final class DictionaryNode implements ExpressionNode {
     results = resultBuilder.build();
   }
 
-  private ColumnVector evaluateCodes(DictionaryVector encoded, int count, int[] slots) {
+  private int[] evaluateCodes(DictionaryVector encoded, int count, int[] slots) {
     if (slots != resultPositions || resultBytes > MAX_RESULT_BYTES) {
       Arrays.fill(slots, 0, slots == resultPositions ? slots.length : 0, DictionaryCache.EMPTY);
       resetResults(slots);
@@ -110,6 +130,21 @@ final class DictionaryNode implements ExpressionNode {
       evaluateNewEntries(encoded, count, slots);
       mapCodes(encoded.codes(), slots, positions);
     }
+    return positions;
+  }
+
+  private int selectTrueResults(int[] positions, int[] indexes) {
+    long[] values = ((LongVector) results).values();
+    int selectedCount = 0;
+    for (int row = 0; row < positions.length && values.length > 0; row++) {
+      int presenceMask = ~(positions[row] >> 31);
+      indexes[selectedCount] = row;
+      selectedCount += (int) values[positions[row] & presenceMask] & presenceMask & 1;
+    }
+    return selectedCount;
+  }
+
+  private ColumnVector gatherResults(int[] positions, int count) {
     if (type.kind() == TypeKind.VARCHAR) {
       return new DictionaryVector(positions, (BytesVector) results, count);
     }
