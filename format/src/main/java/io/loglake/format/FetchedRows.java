@@ -63,7 +63,7 @@ public final class FetchedRows {
   }
 
   /** Returns {@code allColumns} of these rows; those that were not fetched are NULL. */
-  FetchedRows withColumns(List<Column> allColumns) {
+  public FetchedRows withColumns(List<Column> allColumns) {
     return new FetchedRows(
         decoder, allColumns, rowCount, chunksByFieldId, fetchedBytes, hasAlignedPages);
   }

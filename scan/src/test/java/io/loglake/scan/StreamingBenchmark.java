@@ -38,8 +38,8 @@ public final class StreamingBenchmark {
   private static final long START_MILLIS = 1_799_000_000_000L;
   private static final long FILE_MILLIS = Duration.ofHours(6).toMillis();
   private static final int FILE_COUNT = 28;
-  private static final int WARM_UP_COUNT = 6;
-  private static final int TIMED_COUNT = 5;
+  private static final int WARM_UP_COUNT = 14;
+  private static final int TIMED_COUNT = 9;
 
   private StreamingBenchmark() {}
 

@@ -2,6 +2,7 @@ package io.loglake.scan.streaming;
 
 import io.loglake.cache.source.FileReaders;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.QueryContext;
@@ -59,7 +60,7 @@ final class PageFetcher implements AutoCloseable {
       memory.updateUsage(rows.getFetchedBytes() * (1 + responses.size()));
       context.addCount(Counter.REMOTE_BYTES, rows.getFetchedBytes());
       context.addCount(Counter.ROWS_SCANNED, rows.getRowCount());
-      pages.addAll(rows.splitByPage());
+      pages.addAll(rows.withColumns(scan.columns).splitByPage());
     }
     return pages.remove();
   }
@@ -80,7 +81,9 @@ final class PageFetcher implements AutoCloseable {
                 .thenCompose(this::planRequests));
       }
       if (unsentRequests.poll() instanceof Request request) {
-        responses.add(request.reader.fetchRows(scan.columns, request.rows, ReadPriority.SCAN));
+        responses.add(
+            request.reader.fetchRows(
+                listColumns(request.reader.getFile()), request.rows, ReadPriority.SCAN));
         responseFiles.add(request.reader.getFile());
       } else if (indexReads.isEmpty()) {
         return;
@@ -88,6 +91,17 @@ final class PageFetcher implements AutoCloseable {
         unsentRequests.addAll(context.await(indexReads.remove()));
       }
     }
+  }
+
+  /** Always has the bucket key, because a file may lack all other columns. */
+  private List<Column> listColumns(DataFile file) {
+    List<Column> columns = new ArrayList<>(scan.columns);
+    if (!scan.predicateColumns.get(PageScan.TIME_INDEX)
+        && !scan.outputColumns.get(PageScan.TIME_INDEX)
+        && slice.containsTimes(file.times())) {
+      columns.remove(PageScan.TIME_INDEX);
+    }
+    return columns;
   }
 
   private CompletableFuture<List<Request>> planRequests(DataFileReader reader) {

@@ -12,6 +12,7 @@ import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanPredicates;
 import io.loglake.scan.task.ScanScope;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -33,6 +34,8 @@ final class PageScan {
   final List<Expression> conjuncts;
 
   final List<Expression> outputs;
+  final BitSet predicateColumns = new BitSet();
+  final BitSet outputColumns = new BitSet();
 
   PageScan(ScanScope scope, ScanPipeline pipeline) {
     this.scope = scope;
@@ -46,6 +49,8 @@ final class PageScan {
     columns.add(schema.getColumn(schema.timeFieldId()));
     conjuncts = bindColumns(pipeline, isLookup ? pipeline.conjuncts() : predicates.residual());
     outputs = bindColumns(pipeline, pipeline.outputs());
+    conjuncts.forEach(conjunct -> predicateColumns.or(Expressions.findColumns(conjunct)));
+    outputs.forEach(output -> outputColumns.or(Expressions.findColumns(output)));
   }
 
   /** Returns the output of the pipeline for the rows of {@code slice}. */

@@ -8,9 +8,7 @@ import io.loglake.core.vector.LongVector;
 import io.loglake.engine.expression.Evaluator;
 import io.loglake.engine.expression.ExpressionCompiler;
 import io.loglake.engine.plan.Expression.Call;
-import io.loglake.engine.plan.Expressions;
 import io.loglake.format.FetchedRows;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +20,7 @@ final class PageStream implements BatchStream {
   private final PageFetcher fetcher;
   private final DecodedPage page;
   private final @Nullable Evaluator predicate;
-  private final BitSet predicateColumns = new BitSet();
-  private final BitSet outputColumns = new BitSet();
+  private final PageScan scan;
   private int[] positions = new int[0];
   private int[] matches = new int[0];
 
@@ -37,8 +34,7 @@ final class PageStream implements BatchStream {
                 scan.conjuncts.size() == 1
                     ? scan.conjuncts.getFirst()
                     : new Call("and", scan.conjuncts, DataType.BOOLEAN));
-    scan.conjuncts.forEach(conjunct -> predicateColumns.or(Expressions.findColumns(conjunct)));
-    scan.outputs.forEach(output -> outputColumns.or(Expressions.findColumns(output)));
+    this.scan = scan;
     fetcher = new PageFetcher(scan, slice);
   }
 
@@ -48,7 +44,7 @@ final class PageStream implements BatchStream {
       page.setRows(rows);
       int rowCount = selectRows(rows.getRowCount());
       if (rowCount > 0) {
-        return page.gatherRows(outputColumns, positions, rowCount);
+        return page.gatherRows(scan.outputColumns, positions, rowCount);
       }
     }
     return null;
@@ -67,7 +63,7 @@ final class PageStream implements BatchStream {
     if (predicate == null || rowCount == 0) {
       return rowCount;
     }
-    Batch candidates = page.gatherRows(predicateColumns, positions, rowCount);
+    Batch candidates = page.gatherRows(scan.predicateColumns, positions, rowCount);
     if (rowCount == pageRowCount) {
       return predicate.selectRows(candidates, positions);
     }

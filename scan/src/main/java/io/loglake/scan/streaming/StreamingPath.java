@@ -31,6 +31,9 @@ public final class StreamingPath {
   /** The state of an aggregate for each row, if few rows share a group. */
   private static final int STATE_BYTES_PER_ROW = 100;
 
+  /** Smaller slices fit the CPU cache better, but each decodes one page of every file again. */
+  private static final long SLICE_ROWS_PER_FILE = 16L * DataFileWriter.COMPACTED_PAGE_ROWS;
+
   private final ScanScope scope;
   private final PlanNode node;
   private final PageScan scan;
@@ -127,11 +130,14 @@ public final class StreamingPath {
   private BatchStream openBucketRanges(Function<ShardSlice, BatchStream> opener) {
     return new LazyStream(
         deferStreams(
-            startScan()
-                .flatMap(
-                    slice ->
-                        slice.splitByBucket(slice.listFiles(scope.snapshot()), getMaxSliceRows())),
-            opener));
+            startScan().flatMap(this::splitByBucket),
+            slice -> new ThrottledStream(scope, opener.apply(slice))));
+  }
+
+  private Stream<ShardSlice> splitByBucket(ShardSlice slice) {
+    List<DataFile> files = slice.listFiles(scope.snapshot());
+    return slice.splitByBucket(
+        files, Math.min(getMaxSliceRows(), files.size() * SLICE_ROWS_PER_FILE));
   }
 
   /** No group spans two bucket ranges, so the results of a slice are final. */
