@@ -58,6 +58,21 @@ public record DensePage(ColumnVector values, long @Nullable [] presence, int row
     return presence == null ? values : values.gather(listValueIndexes(), rowCount);
   }
 
+  /** Writes the rows that have a value to {@code rows}, and returns their number. */
+  public int selectPresentRows(int[] rows) {
+    int count = 0;
+    for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
+      long bits =
+          presence == null
+              ? -1L >>> Math.max(0, firstRow + Long.SIZE - rowCount)
+              : presence[firstRow >>> 6];
+      for (; bits != 0; bits &= bits - 1) {
+        rows[count++] = firstRow + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return count;
+  }
+
   /** Returns the ascending {@code rows[0..count)} as a vector of the column's {@code type}. */
   public ColumnVector gatherRows(DataType type, int[] rows, int count) {
     int[] indexes = presence == null ? rows : new int[count];

@@ -3,6 +3,7 @@ package io.loglake.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
@@ -83,6 +84,25 @@ class ScanDifferentialTest {
       TestTable table, RandomWorkload workload, TestTable.Snapshot snapshot, List<Shard> shards) {
     List<Batch> rows =
         shards.stream().flatMap(shard -> table.readRows(snapshot.files(), shard).stream()).toList();
+    Plans plans = new Plans(table.schema);
+    Column column =
+        table
+            .schema
+            .columns()
+            .get(
+                (int)
+                    (rows.stream().mapToLong(Batch::rowCount).sum()
+                        % table.schema.columns().size()));
+    PlanNode presentRows =
+        plans.scan(List.of(Plans.call("not", Plans.call("is_null", plans.column(column.name())))));
+    PlanNode offsets =
+        new PlanNode.Project(presentRows, List.of(plans.column(Column.SOURCE_OFFSET.name())));
+    assertThat(
+            TestTable.countRows(
+                table.execute(
+                    offsets, snapshot, shards, new SimpleQueryContext(), StreamingPolicy.ALWAYS)))
+        .as("streamed: column=%s", column)
+        .isEqualTo(TestTable.countRows(TestTable.executeGeneric(offsets, rows)));
     for (int index = 0; index < 10; index++) {
       PlanNode plan = index < 6 ? workload.createPlan() : workload.createFilteredAggregate();
       Map<List<Object>, Long> expected = TestTable.countRows(TestTable.executeGeneric(plan, rows));

@@ -20,7 +20,7 @@ final class DecodedPage {
   private final List<DataType> types;
   private final @Nullable ColumnVector[] vectors;
 
-  /** Only copies of their values leave this class, so the next page overwrites them. */
+  /** Batches have only copies of their values, so the next page overwrites them. */
   private final @Nullable DensePage[] buffers;
 
   private final BitSet bufferedColumns = new BitSet();
@@ -66,11 +66,16 @@ final class DecodedPage {
     if (vectors[index] instanceof ColumnVector vector) {
       return vector.gather(positions, rowCount);
     }
+    return getDenseColumn(index).gatherRows(types.get(index), positions, rowCount);
+  }
+
+  /** The result is valid until the next call of {@link #setRows}. */
+  DensePage getDenseColumn(int index) {
     if (!bufferedColumns.get(index)) {
       buffers[index] = getRows().decodeDensePage(index, buffers[index]);
       bufferedColumns.set(index);
     }
-    return Objects.requireNonNull(buffers[index]).gatherRows(types.get(index), positions, rowCount);
+    return Objects.requireNonNull(buffers[index]);
   }
 
   private FetchedRows getRows() {

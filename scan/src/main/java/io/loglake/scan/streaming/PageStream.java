@@ -2,13 +2,17 @@ package io.loglake.scan.streaming;
 
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.LongVector;
 import io.loglake.engine.expression.Evaluator;
 import io.loglake.engine.expression.ExpressionCompiler;
+import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
+import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.format.FetchedRows;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +25,7 @@ final class PageStream implements BatchStream {
   private final DecodedPage page;
   private final @Nullable Evaluator predicate;
   private final PageScan scan;
+  private final int requiredColumn;
   private int[] positions = new int[0];
   private int[] matches = new int[0];
 
@@ -35,6 +40,7 @@ final class PageStream implements BatchStream {
                     ? scan.conjuncts.getFirst()
                     : new Call("and", scan.conjuncts, DataType.BOOLEAN));
     this.scan = scan;
+    requiredColumn = findRequiredColumn(scan.conjuncts);
     fetcher = new PageFetcher(scan, slice);
   }
 
@@ -63,6 +69,9 @@ final class PageStream implements BatchStream {
     if (predicate == null || rowCount == 0) {
       return rowCount;
     }
+    if (requiredColumn >= 0 && rowCount == pageRowCount) {
+      return page.getDenseColumn(requiredColumn).selectPresentRows(positions);
+    }
     Batch candidates = page.gatherRows(scan.predicateColumns, positions, rowCount);
     if (rowCount == pageRowCount) {
       return predicate.selectRows(candidates, positions);
@@ -72,6 +81,19 @@ final class PageStream implements BatchStream {
       positions[index] = positions[matches[index]];
     }
     return matchCount;
+  }
+
+  /** Returns the column of a lone {@code IS NOT NULL}, which definition levels answer, or -1. */
+  private static int findRequiredColumn(List<Expression> conjuncts) {
+    return conjuncts.size() == 1
+            && conjuncts.getFirst() instanceof Call negation
+            && negation.function().equals("not")
+            && negation.arguments().getFirst() instanceof Call test
+            && test.function().equals("is_null")
+            && test.arguments().getFirst() instanceof ColumnReference column
+            && column.type().kind() != TypeKind.MAP
+        ? column.index()
+        : -1;
   }
 
   private int selectTimes(LongVector times) {
