@@ -55,6 +55,11 @@ public interface QueryContext {
   /** Waits for I/O and lets another task use this task's core in the meantime. */
   <T> T await(CompletableFuture<T> future);
 
+  /** As {@link #await}, for a wait on other queries, which must not delay the start of tasks. */
+  default <T> T awaitPermit(CompletableFuture<T> permit) {
+    return await(permit);
+  }
+
   /** The counters of {@code system.queries} and {@code EXPLAIN ANALYZE}. */
   enum Counter {
     CPU_NANOS,

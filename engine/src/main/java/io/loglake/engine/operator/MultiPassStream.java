@@ -261,5 +261,10 @@ final class MultiPassStream implements BatchStream {
     public <T> T await(CompletableFuture<T> future) {
       return context.await(future);
     }
+
+    @Override
+    public <T> T awaitPermit(CompletableFuture<T> permit) {
+      return context.awaitPermit(permit);
+    }
   }
 }

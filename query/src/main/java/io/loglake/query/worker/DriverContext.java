@@ -137,6 +137,15 @@ final class DriverContext implements QueryContext {
 
   @Override
   public <T> T await(CompletableFuture<T> future) {
+    return awaitWithoutCore(future, true);
+  }
+
+  @Override
+  public <T> T awaitPermit(CompletableFuture<T> permit) {
+    return awaitWithoutCore(permit, false);
+  }
+
+  private <T> T awaitWithoutCore(CompletableFuture<T> future, boolean waitsForIo) {
     if (future.isDone() || !thread.equals(Thread.currentThread())) {
       return account.await(future);
     }
@@ -144,7 +153,7 @@ final class DriverContext implements QueryContext {
     finishSlice();
     long bytes = batchBytes.get();
     scheduler.addSuspendedBytes(bytes);
-    return suspend(true, bytes, () -> account.await(future));
+    return suspend(waitsForIo, bytes, () -> account.await(future));
   }
 
   /** Waits until the consumer of the task's output has made room. */

@@ -22,7 +22,7 @@ public final class AsyncSemaphore {
     Runnable release = () -> updateRequests(() -> requests.remove(request));
     updateRequests(() -> requests.add(request));
     try {
-      context.await(request);
+      context.awaitPermit(request);
     } catch (RuntimeException | Error failure) {
       release.run();
       throw failure;
