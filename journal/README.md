@@ -38,6 +38,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Memory limits in the merged cache](design/cache-memory-limits.md)
 - [Cache policy: cold loads, standby data, restarts and eviction](design/cache-policy.md)
 - [Capped caches on separate machines](design/capped-caches.md)
+- [Streamed scans](design/streamed-scans.md)
 - [Cold starts, old files and rare columns](design/cold-start.md)
 - [Cache bytes and load time per row](design/column-layout.md)
 - [Derived columns](design/derived-columns.md)

@@ -98,6 +98,7 @@ L5 (32M rows, a 1 GiB cluster), followed by 20 such funnels at once with differe
 |---|---|---|
 | Without slice permits | right; 11.9, 7.7, 6.4 s | 16 right, 4 failed with 53000 (query memory); 88 s |
 | With them | right; 12.7, 7.9, 9.6 s | 20 right; 134 s |
+| With `awaitPermit` too | right; 8.3, 6.9, 6.7 s | 20 right; 103 s |
 
 Wrong guesses: that sizing a slice by the operator's memory share suffices (preempted tasks keep their
 state), and that the generic engine would need a dedicated funnel kernel to reach 0.4x.
@@ -106,7 +107,8 @@ state), and that the generic engine would need a dedicated funnel kernel to reac
 
 `ScanDifferentialTest` and `FunnelDifferentialTest` run every generated plan on both paths, against
 the generic engine. `StreamingPathTest` has generated hot keys, 2M rows of one key and of a million in
-8 MiB of query memory, and a dashboard that reloads nothing after long scans.
+8 MiB of query memory, and a dashboard that reloads nothing after long scans. Its hot-key cases pass
+with 30 seeds, and all three default seeds fail if `compactEvents` keeps a wrong chain start.
 
 ## Remaining steps
 
