@@ -1,7 +1,6 @@
 # Streamed scans
 
-Step 1 of issue 32, on the branch `wip-stream`. It works, but **is not ready to land**: see
-"Remaining steps".
+Step 1 of issue 32.
 
 ## Problem
 

@@ -75,11 +75,6 @@ public record SecondaryIndexes(
         columns.pages().size(), chunksEndOffset, partitionIndexes, idColumns);
   }
 
-  /** Returns whether each value of {@code column} is confined to a few pages. */
-  public boolean hasIdColumn(Column column) {
-    return idColumns.stream().anyMatch(idColumn -> idColumn.fieldId() == column.fieldId());
-  }
-
   static SecondaryIndexes read(ByteSource source) {
     return new SecondaryIndexes(
         source.readVarInt(),

@@ -21,7 +21,6 @@ import io.loglake.scan.filter.Cohort;
 import io.loglake.scan.filter.CohortFilter;
 import io.loglake.scan.filter.ScanFilter;
 import io.loglake.scan.filter.Selection;
-import io.loglake.scan.streaming.StreamingPolicy;
 import io.loglake.scan.task.ReleasingStream;
 import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanScope;
@@ -43,7 +42,8 @@ final class CohortPath {
   private CohortPath() {}
 
   /** Returns null unless {@code node} is a chain of single-input operators over such a join. */
-  static @Nullable BatchStream tryOpen(ScanScope scope, PlanNode node) {
+  static @Nullable BatchStream tryOpen(ShardSource source, PlanNode node) {
+    ScanScope scope = source.scope();
     PlanNode bottom = node;
     while (isPartOfChain(bottom)) {
       bottom = bottom.getChildren().getFirst();
@@ -56,17 +56,19 @@ final class CohortPath {
       ScanScope leftScope = scope;
       PlanNode replacement;
       if (SemiJoins.isMembershipTest(join)) {
-        leftScope = scope.addCohort(computeCohort(scope, join, memory));
+        leftScope = scope.addCohort(computeCohort(source, join, memory));
         replacement = SemiJoins.createOutput(join, join.left());
       } else {
-        Batch rows = materializeRows(scope, join.right(), memory);
+        Batch rows = materializeRows(source, join.right(), memory);
         memory.reserve(
             rows.getSizeBytes() + INLINED_VALUE_BYTES * rows.rowCount() * rows.columns().size());
         replacement =
             Objects.requireNonNull(JoinInliner.tryInline(join, join.left(), List.of(rows)));
       }
       scope.context().addCount(Counter.PATH_COHORT, 1);
-      return new ReleasingStream(execute(leftScope, replaceJoin(node, replacement)), memory::close);
+      return new ReleasingStream(
+          execute(new ShardSource(leftScope, source.selector()), replaceJoin(node, replacement)),
+          memory::close);
     } catch (LogLakeException failure) {
       memory.close();
       if (failure.getErrorCode() != ErrorCode.OUT_OF_MEMORY) {
@@ -77,10 +79,13 @@ final class CohortPath {
     }
   }
 
-  private static Cohort computeCohort(ScanScope scope, PlanNode.Join join, MemoryAccount memory) {
+  private static Cohort computeCohort(
+      ShardSource source, PlanNode.Join join, MemoryAccount memory) {
+    ScanScope scope = source.scope();
     boolean isExcluded = join.type() == PlanNode.JoinType.ANTI;
     PlanNode right = SemiJoins.selectRightKeys(join);
     if (right instanceof PlanNode.Aggregate distinct
+        && source.selector().trySelectStreaming(scope, right) == null
         && scope.tryMatchPipeline(distinct.input()) instanceof ScanPipeline pipeline
         && pipeline.isColumn(
             pipeline.outputs().get(distinct.groupColumns().getFirst()),
@@ -96,7 +101,7 @@ final class CohortPath {
             filters.getOrDefault(shard, new CohortFilter(ordinals, isExcluded));
       }
     }
-    ColumnVector keys = KeyOrder.flattenKeys(materializeRows(scope, right, memory).getColumn(0));
+    ColumnVector keys = KeyOrder.flattenKeys(materializeRows(source, right, memory).getColumn(0));
     return (shard, ordinals) -> {
       CohortFilter filter = new CohortFilter(ordinals, isExcluded);
       filter.addKeys(keys, shard.buckets());
@@ -135,8 +140,8 @@ final class CohortPath {
     return filters;
   }
 
-  private static Batch materializeRows(ScanScope scope, PlanNode plan, MemoryAccount memory) {
-    return RowBuffer.materialize(execute(scope, plan), plan.getOutputTypes(), memory);
+  private static Batch materializeRows(ShardSource source, PlanNode plan, MemoryAccount memory) {
+    return RowBuffer.materialize(execute(source, plan), plan.getOutputTypes(), memory);
   }
 
   private static boolean isPartOfChain(PlanNode node) {
@@ -146,8 +151,8 @@ final class CohortPath {
         || node instanceof PlanNode.Sort;
   }
 
-  private static BatchStream execute(ScanScope scope, PlanNode plan) {
-    return Engine.execute(plan, new ShardSource(scope, StreamingPolicy.NEVER), scope.context());
+  private static BatchStream execute(ShardSource source, PlanNode plan) {
+    return Engine.execute(plan, source, source.scope().context());
   }
 
   private static PlanNode replaceJoin(PlanNode node, PlanNode replacement) {

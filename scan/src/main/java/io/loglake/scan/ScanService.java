@@ -13,6 +13,7 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.plan.PlanSource;
 import io.loglake.scan.filter.UsageTracker;
+import io.loglake.scan.streaming.PathSelector;
 import io.loglake.scan.streaming.StreamingPolicy;
 import io.loglake.scan.task.ScanResources;
 import io.loglake.scan.task.ScanScope;
@@ -40,7 +41,7 @@ public class ScanService implements AutoCloseable {
           "scan.streaming",
           "auto",
           text -> StreamingPolicy.valueOf(text.toUpperCase(Locale.ROOT)),
-          "Which scans read Parquet pages without the cache: always, never, or auto for those that would fill over half of it");
+          "Which scans read Parquet pages without the cache: always, never, or auto for those where that costs less than loading the missing blocks");
   public static final List<Setting<?>> SETTINGS =
       Stream.concat(
               CacheSettings.SETTINGS.stream(), Stream.of(KERNELS, ADAPTIVE_INDEXES, STREAMING))
@@ -83,12 +84,13 @@ public class ScanService implements AutoCloseable {
   PlanSource createSource(
       TableSnapshot snapshot, List<Shard> shards, QueryContext context, StreamingPolicy policy) {
     TableCache table = cache.getTable(snapshot);
+    PathSelector selector = new PathSelector(policy);
     return new LeasingSource(
         table,
         dictionaries ->
             new ShardSource(
                 new ScanScope(table, dictionaries, snapshot, shards, List.of(), context, resources),
-                policy));
+                selector));
   }
 
   /** Receives every commit in order. Does not block. */

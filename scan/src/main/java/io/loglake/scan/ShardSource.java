@@ -1,24 +1,39 @@
 package io.loglake.scan;
 
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.PlanSource;
 import io.loglake.scan.aggregate.AggregatePath;
 import io.loglake.scan.funnel.FunnelPath;
 import io.loglake.scan.rows.RowPath;
+import io.loglake.scan.streaming.PathSelector;
 import io.loglake.scan.streaming.StreamingPath;
-import io.loglake.scan.streaming.StreamingPolicy;
 import io.loglake.scan.task.ScanScope;
 import org.jspecify.annotations.Nullable;
 
 /** Offers each node of a plan to the scan paths. */
-record ShardSource(ScanScope scope, StreamingPolicy streamingPolicy) implements PlanSource {
+record ShardSource(ScanScope scope, PathSelector selector) implements PlanSource {
   @Override
   public @Nullable BatchStream tryOpen(PlanNode node) {
-    if (StreamingPath.tryMatch(scope, node, streamingPolicy) instanceof StreamingPath path) {
+    if (selector.trySelectStreaming(scope, node) instanceof StreamingPath path) {
       return path.tryOpen();
     }
-    BatchStream cohortRows = scope.resources().usesKernels ? CohortPath.tryOpen(scope, node) : null;
+    try {
+      return tryOpenCached(node);
+    } catch (LogLakeException failure) {
+      // The blocks that other queries pin may leave too little memory for those of a kernel.
+      if (failure.getErrorCode() == ErrorCode.OVERLOADED
+          && selector.tryForceStreaming(scope, node) instanceof StreamingPath path) {
+        return path.tryOpen();
+      }
+      throw failure;
+    }
+  }
+
+  private @Nullable BatchStream tryOpenCached(PlanNode node) {
+    BatchStream cohortRows = scope.resources().usesKernels ? CohortPath.tryOpen(this, node) : null;
     if (cohortRows != null) {
       return cohortRows;
     }

@@ -11,6 +11,7 @@ import io.loglake.engine.memory.SimpleQueryContext;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.streaming.StreamingPolicy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,12 @@ class CohortTest {
             .as("plan=%s", plan)
             .isEqualTo(TestTable.countRows(TestTable.executeGeneric(plan, rows)));
         assertThat(context.getCount(Counter.PATH_COHORT)).isPositive();
+        assertThat(
+                TestTable.countRows(
+                    table.execute(
+                        plan, table.getSnapshot(), SHARDS, context, StreamingPolicy.ALWAYS)))
+            .as("streamed, plan=%s", plan)
+            .isEqualTo(TestTable.countRows(actual));
         assertThat(context.getReservedBytes()).isZero();
       }
     }

@@ -106,10 +106,30 @@ class StreamingPathTest {
       long loadedBytes = table.getLoadedBytes();
 
       assertThat(executePlan(table, createFunnel()).getCount(Counter.PATH_STREAMED)).isOne();
-      assertThat(executePlan(table, createReport(0)).getCount(Counter.PATH_STREAMED)).isOne();
 
       assertThat(executePlan(table, dashboard).getCount(Counter.PATH_STREAMED)).isZero();
       assertThat(table.getLoadedBytes()).isEqualTo(loadedBytes);
+    }
+  }
+
+  /** The range exceeds the memory tier, and fits both tiers. */
+  @Test
+  void loadsLongRangeOnceItRepeats(@TempDir Path directory) {
+    try (TestTable table =
+        new TestTable(
+            SCHEMA,
+            directory,
+            Map.of("cache.memory_size", "12MiB", "cache.segment_rows", "200000"))) {
+      for (int file = 0; file < 16; file++) {
+        appendRows(table, 200_000, 1000, file * 1_000_000L, 1_000_000, 3);
+      }
+
+      assertThat(executePlan(table, createFunnel()).getCount(Counter.PATH_STREAMED)).isOne();
+      for (int repetition = 0; repetition < 6; repetition++) {
+        executePlan(table, createFunnel());
+      }
+
+      assertThat(executePlan(table, createFunnel()).getCount(Counter.PATH_FUNNEL)).isOne();
     }
   }
 

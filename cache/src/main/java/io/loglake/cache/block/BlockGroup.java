@@ -67,6 +67,12 @@ public final class BlockGroup {
     return block != null ? block.header : stored != null ? stored.header() : null;
   }
 
+  /** Returns the last known size of the block, even after its eviction, or 0. */
+  public long findSizeBytes(BlockKey key) {
+    CacheEntry entry = entries.get(key);
+    return entry == null ? 0 : entry.sizeBytes;
+  }
+
   /** Returns whether the block was cached recently and is now in neither tier. */
   public boolean wasEvicted(BlockKey key) {
     CacheEntry entry = entries.get(key);

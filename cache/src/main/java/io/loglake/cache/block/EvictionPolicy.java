@@ -134,6 +134,15 @@ record EvictionPolicy(boolean hasSharedScans) {
             > entry.rebuildCostBytes;
   }
 
+  /** A block that would not stay cached serves one scan, or the scans of one pass. */
+  double estimateReadsPerLoad(CacheEntry entry, double marginalValue) {
+    double requestCount = Math.max(entry.score, entry.slowScore);
+    if (computeRebuildValue(entry) > DISK_HYSTERESIS * marginalValue) {
+      return requestCount;
+    }
+    return entry.group.isInSharedScan() ? Math.max(1, entry.score / MAX_SHARED_SCORE) : 1;
+  }
+
   private double computeRebuildValue(CacheEntry entry) {
     return computeValue(entry, entry.rebuildCostBytes);
   }

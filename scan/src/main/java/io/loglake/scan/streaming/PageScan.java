@@ -60,6 +60,17 @@ final class PageScan {
         new PlanNode.Project(input, outputs), new PageStream(this, slice.intersectTimes(times)));
   }
 
+  /** Returns the columns that the conjuncts and the outputs refer to. */
+  List<Column> listReadColumns() {
+    List<Column> readColumns = new ArrayList<>(columns.size());
+    for (int index = 0; index < columns.size(); index++) {
+      if (predicateColumns.get(index) || outputColumns.get(index)) {
+        readColumns.add(columns.get(index));
+      }
+    }
+    return readColumns;
+  }
+
   /** Returns the indexes of the outputs that are the column {@code columnIndex}. */
   Set<Integer> findOutputs(int columnIndex) {
     return IntStream.range(0, outputs.size())

@@ -38,30 +38,10 @@ public final class StreamingPath {
   private final PlanNode node;
   private final PageScan scan;
 
-  private StreamingPath(PlanNode node, PageScan scan) {
+  StreamingPath(PlanNode node, PageScan scan) {
     this.node = node;
     this.scan = scan;
     scope = scan.scope;
-  }
-
-  /** Returns null unless {@code node} is such a scan, or has one as its leftmost leaf. */
-  public static @Nullable StreamingPath tryMatch(
-      ScanScope scope, PlanNode node, StreamingPolicy policy) {
-    PlanNode input = node;
-    ScanPipeline pipeline = scope.tryMatchPipeline(input);
-    while (pipeline == null && !input.getChildren().isEmpty()) {
-      input = input.getChildren().getFirst();
-      pipeline = scope.tryMatchPipeline(input);
-    }
-    if (pipeline == null || !scope.cohorts().isEmpty()) {
-      return null;
-    }
-    // The search for the newest rows reads few segments. If it declines, the scan is offered next.
-    if (node instanceof PlanNode.Sort sort && sort.input().equals(input)) {
-      return null;
-    }
-    PageScan scan = new PageScan(scope, pipeline);
-    return !scan.isLookup && policy.shouldStream(scan) ? new StreamingPath(node, scan) : null;
   }
 
   /** Returns null if the engine must compute the node from its input. */

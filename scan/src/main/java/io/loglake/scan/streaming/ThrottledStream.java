@@ -25,7 +25,7 @@ final class ThrottledStream implements BatchStream {
       return input.readBatch();
     }
     hasStarted = true;
-    Runnable release = scope.resources().slicePermits.acquirePermit(scope.context());
+    Runnable release = scope.resources().slicePermits.acquirePermit(scope.context()::awaitPermit);
     try {
       return input.readBatch();
     } finally {

@@ -1,9 +1,9 @@
 package io.loglake.scan.task;
 
-import io.loglake.engine.memory.QueryContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A fair semaphore whose waiters give up their core and can be canceled. Thread-safe. */
 public final class AsyncSemaphore {
@@ -16,13 +16,13 @@ public final class AsyncSemaphore {
     this.permitCount = permitCount;
   }
 
-  /** Waits for a permit, and returns the action that releases it. */
-  public Runnable acquirePermit(QueryContext context) {
+  /** Waits for a permit in {@code waiter}, and returns the action that releases it. */
+  public Runnable acquirePermit(Consumer<CompletableFuture<Boolean>> waiter) {
     CompletableFuture<Boolean> request = new CompletableFuture<>();
     Runnable release = () -> updateRequests(() -> requests.remove(request));
     updateRequests(() -> requests.add(request));
     try {
-      context.awaitPermit(request);
+      waiter.accept(request);
     } catch (RuntimeException | Error failure) {
       release.run();
       throw failure;

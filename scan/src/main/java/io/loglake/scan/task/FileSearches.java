@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses the conditions of a scan for which the secondary indexes of uncached files may find the
  * rows.
  */
-final class FileSearches {
+public final class FileSearches {
   private static final int MAX_VALUE_COUNT = 1000;
 
   private FileSearches() {}
@@ -65,10 +65,14 @@ final class FileSearches {
 
   private static boolean isSearchable(Condition condition) {
     Set<@Nullable Object> values = condition.getValues();
-    if (values == null || values.isEmpty() || values.size() > MAX_VALUE_COUNT) {
+    return values != null && isSearchable(condition.getColumns().getFirst(), values);
+  }
+
+  /** Returns whether a {@link ValueSearch} can look for {@code values} in {@code column}. */
+  public static boolean isSearchable(Column column, Set<@Nullable Object> values) {
+    if (values.isEmpty() || values.size() > MAX_VALUE_COUNT) {
       return false;
     }
-    Column column = condition.getColumns().getFirst();
     Class<?> boxedClass = column.type().isLongBacked() ? Long.class : String.class;
     return !DerivedColumns.isDerived(column)
         && ValueSearch.isSearchable(column.type())

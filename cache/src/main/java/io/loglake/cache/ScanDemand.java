@@ -1,0 +1,137 @@
+package io.loglake.cache;
+
+import io.loglake.cache.block.BlockGroup;
+import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.segment.Segment;
+import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.cache.shard.FileSet;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The blocks that a scan would read from the cache, and the cost of those that are missing. */
+public final class ScanDemand {
+  private static final int ROW_ORDER_NANOS_PER_ROW = 50;
+  private static final int COLUMN_NANOS_PER_ROW = 10;
+
+  /** The sizes of blocks that have never been loaded. */
+  private static final double RUNS_BYTES_PER_ROW = 0.5;
+
+  private static final int TIME_BYTES_PER_ROW = 4;
+  private static final int CODE_BYTES_PER_ROW = 2;
+
+  private final TableCache table;
+  private final List<Miss> misses = new ArrayList<>();
+  private long rowCount;
+  private long totalBytes;
+  private long maxShardBytes;
+  private boolean isInMemory = true;
+
+  private record Miss(BlockGroup group, BlockKey key, long sizeBytes, long loadNanos) {}
+
+  /** Measures the stored {@code columns} of the segments that overlap {@code times}. */
+  public ScanDemand(
+      TableCache table,
+      TableSnapshot snapshot,
+      List<Shard> shards,
+      List<Column> columns,
+      TimeRange times) {
+    this.table = table;
+    for (Shard shard : shards) {
+      List<Segment> segments = new ArrayList<>();
+      for (FileSet set : table.getView(snapshot, shard).getFileSetsSince(times.minMillis())) {
+        for (Segment segment : set.getSegments()) {
+          if (segment.getTimes().overlaps(times)) {
+            segments.add(segment);
+            rowCount += segment.getEstimatedRowCount();
+          }
+        }
+      }
+      if (!segments.isEmpty()) {
+        addShard(segments, columns);
+      }
+    }
+  }
+
+  private void addShard(List<Segment> segments, List<Column> columns) {
+    long previousBytes = totalBytes;
+    addBlocks(segments, BlockKey.Structure.RUNS, RUNS_BYTES_PER_ROW, ROW_ORDER_NANOS_PER_ROW);
+    for (Column column : columns) {
+      BlockKey key = segments.getFirst().getBlockKey(column);
+      // Scans read maps and wide text from pages, derived columns or indexes, without these blocks.
+      if (key != BlockKey.Structure.KEYS && column.type().kind() != TypeKind.MAP && !key.isWide()) {
+        int bytesPerRow =
+            key == BlockKey.Structure.TIMES
+                ? TIME_BYTES_PER_ROW
+                : column.type().kind() == TypeKind.DOUBLE ? Double.BYTES : CODE_BYTES_PER_ROW;
+        addBlocks(segments, key, bytesPerRow, COLUMN_NANOS_PER_ROW);
+      }
+    }
+    maxShardBytes = Math.max(maxShardBytes, totalBytes - previousBytes);
+  }
+
+  /** A block of unknown size is assumed to be as dense as the last large one before it. */
+  private void addBlocks(
+      List<Segment> segments, BlockKey key, double defaultBytesPerRow, int nanosPerRow) {
+    double bytesPerRow = defaultBytesPerRow;
+    for (Segment segment : segments) {
+      BlockGroup group = segment.getBlocks();
+      long segmentRowCount = segment.getEstimatedRowCount();
+      long sizeBytes = group.findSizeBytes(key);
+      if (sizeBytes == 0) {
+        sizeBytes = (long) Math.ceil(bytesPerRow * segmentRowCount);
+      } else if (segmentRowCount >= SegmentLoader.SMALL_SEGMENT_ROWS) {
+        bytesPerRow = (double) sizeBytes / segmentRowCount;
+      }
+      totalBytes += sizeBytes;
+      if (!group.isInMemory(key)) {
+        isInMemory = false;
+        if (!group.contains(key)) {
+          misses.add(new Miss(group, key, sizeBytes, nanosPerRow * segmentRowCount));
+        }
+      }
+    }
+  }
+
+  public boolean isInMemory() {
+    return isInMemory;
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  public long getTotalBytes() {
+    return totalBytes;
+  }
+
+  public long getMaxShardBytes() {
+    return maxShardBytes;
+  }
+
+  /** Returns the size of the blocks that are in neither tier. */
+  public long getMissingBytes() {
+    return misses.stream().mapToLong(Miss::sizeBytes).sum();
+  }
+
+  /** Returns the CPU time of loading the missing blocks. */
+  public long estimateLoadNanos() {
+    return misses.stream().mapToLong(Miss::loadNanos).sum();
+  }
+
+  /**
+   * Counts a request for each missing block, and returns this scan's share of {@link
+   * #estimateLoadNanos} among the scans that the loads are expected to serve.
+   */
+  public double recordMisses() {
+    double nanos = 0;
+    for (Miss miss : misses) {
+      nanos += miss.loadNanos / table.getBlocks().recordMiss(miss.group, miss.key, miss.sizeBytes);
+    }
+    return nanos;
+  }
+}

@@ -1,0 +1,136 @@
+package io.loglake.scan.streaming;
+
+import io.loglake.cache.ScanDemand;
+import io.loglake.cache.TableCache;
+import io.loglake.cache.block.BlockCache;
+import io.loglake.core.table.DataFile;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.format.DataFileReader;
+import io.loglake.format.ValueSearch;
+import io.loglake.scan.filter.Comparisons;
+import io.loglake.scan.task.FileSearches;
+import io.loglake.scan.task.ScanPipeline;
+import io.loglake.scan.task.ScanScope;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Decides once for each scan of a plan whether it bypasses the cache. Not thread-safe. */
+public final class PathSelector {
+  /** A smaller scan costs little on either path. */
+  private static final int MIN_STREAMED_BYTES = 4 << 20;
+
+  /** A kernel may pin the blocks of a whole shard, which must leave memory for other scans. */
+  private static final double MAX_PINNED_SHARE = 0.5;
+
+  /** The cost of a streamed row: its key and its aggregation, and each further column. */
+  private static final int ROW_NANOS = 8;
+
+  private static final int COLUMN_NANOS = 3;
+
+  private final StreamingPolicy policy;
+  private final IdentityHashMap<PlanNode, Boolean> isStreamedByLeaf = new IdentityHashMap<>(2);
+
+  public PathSelector(StreamingPolicy policy) {
+    this.policy = policy;
+  }
+
+  /** Returns null unless the leftmost leaf of {@code node} is a scan that bypasses the cache. */
+  public @Nullable StreamingPath trySelectStreaming(ScanScope scope, PlanNode node) {
+    PlanNode leaf = findLeaf(node);
+    return isStreamedByLeaf.getOrDefault(leaf, true)
+            && tryCreateScan(scope, node) instanceof PageScan scan
+            && isStreamedByLeaf.computeIfAbsent(leaf, _ -> shouldStream(scan))
+        ? new StreamingPath(node, scan)
+        : null;
+  }
+
+  /** As {@link #trySelectStreaming}, whatever the cost. */
+  public @Nullable StreamingPath tryForceStreaming(ScanScope scope, PlanNode node) {
+    PageScan scan = tryCreateScan(scope, node);
+    if (scan == null || scan.isLookup) {
+      return null;
+    }
+    isStreamedByLeaf.put(findLeaf(node), true);
+    return new StreamingPath(node, scan);
+  }
+
+  private static PlanNode findLeaf(PlanNode node) {
+    List<PlanNode> children = node.getChildren();
+    return children.isEmpty() ? node : findLeaf(children.getFirst());
+  }
+
+  private @Nullable PageScan tryCreateScan(ScanScope scope, PlanNode node) {
+    if (policy == StreamingPolicy.NEVER || !scope.cohorts().isEmpty()) {
+      return null;
+    }
+    PlanNode input = node;
+    ScanPipeline pipeline = scope.tryMatchPipeline(input);
+    while (pipeline == null && !input.getChildren().isEmpty()) {
+      input = input.getChildren().getFirst();
+      pipeline = scope.tryMatchPipeline(input);
+    }
+    // The search for the newest rows reads few segments. If it declines, the scan is offered next.
+    return pipeline == null || (node instanceof PlanNode.Sort sort && sort.input().equals(input))
+        ? null
+        : new PageScan(scope, pipeline);
+  }
+
+  private boolean shouldStream(PageScan scan) {
+    return !scan.isLookup
+        && (policy == StreamingPolicy.ALWAYS || (isStreamingCheaper(scan) && !hasFileIndex(scan)));
+  }
+
+  private static boolean isStreamingCheaper(PageScan scan) {
+    ScanScope scope = scan.scope;
+    TableCache table = scope.table();
+    ScanDemand demand =
+        new ScanDemand(table, scope.snapshot(), scope.shards(), scan.listReadColumns(), scan.times);
+    if (demand.isInMemory()) {
+      return false;
+    }
+    BlockCache blocks = table.getBlocks();
+    if (demand.getMaxShardBytes() > MAX_PINNED_SHARE * blocks.getResidentLimitBytes()) {
+      return true;
+    }
+    // Other steps of the same query scan the node's other shards.
+    double nodeFactor = Math.max(1, (double) table.getOwnedShards().size() / scope.shards().size());
+    if (nodeFactor * demand.getTotalBytes() < MIN_STREAMED_BYTES
+        || nodeFactor * demand.getMissingBytes()
+            <= Math.max(0, blocks.getMemoryCapacityBytes() - blocks.getMemoryBytes())
+        // The cached inputs of a compaction may be the only reachable copy of their rows.
+        || scope.shards().stream()
+            .anyMatch(shard -> table.getShard(shard).isCompactedLoadFailing())) {
+      return false;
+    }
+    double streamingNanos =
+        (double) demand.getRowCount() * (ROW_NANOS + COLUMN_NANOS * scan.listReadColumns().size());
+    return demand.estimateLoadNanos() > streamingNanos && demand.recordMisses() > streamingNanos;
+  }
+
+  /** The cached path reads only the rows that a secondary index finds for an equality. */
+  private static boolean hasFileIndex(PageScan scan) {
+    List<ValueSearch> searches = new ArrayList<>();
+    for (int index = 0; index < scan.columns.size(); index++) {
+      for (Expression conjunct : scan.conjuncts) {
+        Set<@Nullable Object> values = Comparisons.extractValues(conjunct, index);
+        if (values != null && FileSearches.isSearchable(scan.columns.get(index), values)) {
+          searches.add(new ValueSearch(scan.columns.get(index), values));
+        }
+      }
+    }
+    ScanScope scope = scan.scope;
+    return !searches.isEmpty()
+        && scope.shards().stream()
+            .flatMap(shard -> scope.snapshot().findFiles(shard.buckets(), scan.times).stream())
+            .max(Comparator.comparingLong(DataFile::rowCount))
+            .map(file -> scope.context().await(scope.table().getReaders().openReader(file)))
+            .map(DataFileReader::getSecondaryIndexes)
+            .filter(indexes -> searches.stream().anyMatch(search -> search.isSupported(indexes)))
+            .isPresent();
+  }
+}
