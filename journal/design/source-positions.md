@@ -93,7 +93,7 @@ Each has an expected failure, and needs an external Kafka.
 |---|---|---|
 | N35 | The position follows `3:d`, which log compaction has removed, and the only replica has `0:a 1:b 6:z`. Either `b` was always at 1 and is saved, or a bit flip moved an equal record from 5 after the cleaner removed the first. Likewise for `0:a 5:b 6:z`. A checksum for every saved batch would not separate them. | The log is a valid compacted one, so the operator has no more evidence than the reader, and could only resume. Every intact single-replica topic would stop whenever the cleaner overtakes a writer, which is what `kafka_allow_compacted` accepts. |
 | N149 | The only replica ends at offset 4, below the position 6. Either it lost its tail, or the unread batch `6:gh` became `2:gh`. Fetches from the position are equal. An earlier fetch can show the overlap, but not once retention or Kafka's recovery has removed that segment. | The partition does stop, and `RESUME INGEST` is the documented acceptance of lost records. No offset selects `gh`, and Kafka gives 6 and 7 to other records. Two attempts to report corruption instead failed (see the bug's entry); at best they give a stall that no statement ends. The error now says that records beyond the position are not saved. |
-| N186 | A producer's batches `x y` are followed by one commit marker. Either they are one transaction, or `x` was aborted and Kafka dropped that marker. If the producer epoch rises between them, the loss of a marker shows, but not its outcome. | With one epoch, every intact transaction of two batches would stop. With a rising epoch the partition stops, and the error names the first offset. |
+| N186 | A producer's batches `x y` are followed by one commit marker. Either they are one transaction, or `x` was aborted and Kafka dropped that marker. If the producer epoch rises between them, the loss of a marker shows, but not its outcome. | With one epoch, every intact transaction of two batches would stop. With a rising epoch the partition stops before the transaction (see the last section). |
 
 If retention or log compaction removed or rewrote the last batch, only the epoch is checked. So it is for an old position until its first session.
 
@@ -130,8 +130,21 @@ The compacted topic of that run had no duplicate or aborted row. It lacked 1,611
 A repeat on e6de64a2 (four faults in 90 s) lacked 2,687 of 15,064. None of them was still in the log, and each had a later committed record or tombstone
 of its key. All 570 records that remained in the log were in the table, so log compaction explains the difference.
 
-**An earlier stop for N186 (not merged: 344fc286).** The argument for N186 holds only for a constant producer epoch.
-In that commit, `MarkerIndex` flags the batches that data of another epoch follows without a marker, and the writer stops before the first. A marker of any
-epoch (timeout, fencing), a gap or an emptied batch (log compaction) prevents the flag. `RESUME INGEST` stores the transaction in the position with epoch -1,
-which passes the stop and applies the next marker's outcome. It changes two stored records and has not run with stripes or faults. By reading, a gap within
-the resumed transaction needs another `RESUME INGEST`, and one resume also accepts a directly following transaction without a marker.
+## Stopping before a transaction without a marker (N186)
+
+The argument for N186 holds only for a constant producer epoch. With a rising one, the first stop came at the producer's next transaction, after the rows
+were saved or omitted. The marker search has passed that point before the first row is converted. So `MarkerIndex` flags the batches that data of another
+epoch follows without a marker, and the writer stops before the first. A marker of any epoch (timeout, fencing), a gap or an emptied batch (log compaction)
+prevents the flag. These are the conditions of the later stop, which remains for the bundled Kafka, so no intact log stops that did not stop before.
+
+The stop lists the transaction, and `RESUME INGEST` at that offset copies it into the position as resumed. The next marker's outcome then applies, as for any
+consumer. Both new fields are absent from old JSON.
+
+The first version (344fc286) marked a resumed transaction with epoch -1. A review found that one resume then also accepted a directly following transaction
+without a marker, and that a gap or a stripe of a compacted topic needed another resume. A resumed transaction now keeps its epoch and survives both.
+
+`MissingMarkerTest` writes logs directly into an unmodified broker. It covers whole partitions and stripes, new writers between the stop and the resume, offset 0,
+a stated offset, and generated intact logs with the marker epochs of both transaction versions and a trimmed start.
+
+Cost: one map lookup for each transactional batch, and no further fetch. The stop comes earlier, so it also holds back the other producers' records in that range.
+Not detected: a constant epoch, a gap between the two transactions, and a next transaction without a record in the partition.

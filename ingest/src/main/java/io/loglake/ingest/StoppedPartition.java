@@ -1,9 +1,12 @@
 package io.loglake.ingest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSnapshot;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -12,9 +15,32 @@ import org.slf4j.LoggerFactory;
 /**
  * The published reason why a source partition is not read. It applies only while {@code position}
  * is the partition's committed position.
+ *
+ * @param resumeTransactions the open transactions after a RESUME INGEST at {@code position}
  */
-public record StoppedPartition(int partition, SourcePosition position, String reason) {
+public record StoppedPartition(
+    int partition,
+    SourcePosition position,
+    String reason,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        List<SourcePosition.OpenTransaction> resumeTransactions) {
   private static final Logger LOG = LoggerFactory.getLogger(StoppedPartition.class);
+
+  public StoppedPartition {
+    resumeTransactions = List.copyOf(Objects.requireNonNullElse(resumeTransactions, List.of()));
+  }
+
+  public StoppedPartition(int partition, SourcePosition position, String reason) {
+    this(partition, position, reason, List.of());
+  }
+
+  /** Returns the position to commit for a RESUME INGEST at {@code resolved}. */
+  public SourcePosition createResumePosition(SourcePosition resolved) {
+    return resolved.topicId().equals(position.topicId())
+            && resolved.nextOffset() == position.nextOffset()
+        ? resolved.withOpenTransactions(resumeTransactions)
+        : resolved;
+  }
 
   /** Returns the stopped partitions of a table by partition number. */
   public static Map<Integer, StoppedPartition> findAll(Catalog catalog, TableSnapshot table) {

@@ -46,6 +46,21 @@ class VersionedPropertyTest {
   }
 
   @Test
+  void storesTheTransactionsOfAResume() {
+    var stop =
+        new StoppedPartition(
+            1,
+            new SourcePosition("id", 7, 2),
+            "r",
+            List.of(
+                new SourcePosition.OpenTransaction(3, (short) 4, 5, true, false),
+                new SourcePosition.OpenTransaction(6, (short) 0, 7, false, true)));
+
+    assertThat(VersionedProperty.decode(VersionedProperty.encode(stop), StoppedPartition.class))
+        .isEqualTo(stop);
+  }
+
+  @Test
   void rejectsAnUnknownVersion() {
     assertThatThrownBy(
             () -> VersionedProperty.decode("{\"formatVersion\":2,\"value\":1}", Long.class))

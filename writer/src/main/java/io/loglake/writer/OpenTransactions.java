@@ -36,7 +36,7 @@ final class OpenTransactions {
   /** Returns how {@code event} contradicts the outcome of one of {@code transactions}, or null. */
   static @Nullable String findContradiction(List<OpenTransaction> transactions, Event event) {
     OpenTransaction open = findTransaction(transactions, event.producerId());
-    if (open == null) {
+    if (open == null || open.isResumed()) {
       return null;
     }
     String cause;
@@ -57,18 +57,24 @@ final class OpenTransactions {
             event.offset());
   }
 
+  static List<OpenTransaction> listResumedTransactions(List<OpenTransaction> transactions) {
+    return transactions.stream().filter(OpenTransaction::isResumed).toList();
+  }
+
+  /** A marker ends its producer's transaction, and so does a batch of another producer epoch. */
   static List<OpenTransaction> applyEvent(List<OpenTransaction> transactions, Event event) {
     OpenTransaction open = findTransaction(transactions, event.producerId());
-    if (event.isMarker() == (open == null)) {
+    if (open == null
+        ? event.isMarker()
+        : !event.isMarker() && event.producerEpoch() == open.producerEpoch()) {
       return transactions;
     }
     List<OpenTransaction> updated = new ArrayList<>(transactions);
-    if (event.isMarker()) {
-      updated.remove(open);
-    } else {
+    updated.remove(open);
+    if (!event.isMarker()) {
       updated.add(
           new OpenTransaction(
-              event.producerId(), event.producerEpoch(), event.offset(), event.isAborted()));
+              event.producerId(), event.producerEpoch(), event.offset(), event.isAborted(), false));
     }
     return updated;
   }

@@ -3,7 +3,9 @@ package io.loglake.writer;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.SourcePosition.OpenTransaction;
 import io.loglake.ingest.fetch.FetchResult;
+import io.loglake.ingest.fetch.TransactionMarkers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,9 +100,45 @@ final class PartitionTask {
       return "The records from offset %d are not newer than those that Kafka had lost, so they may be saved ones that have returned"
           .formatted(position.nextOffset());
     }
+    if (needsResume(batch)) {
+      return "Kafka wrote no marker for the transaction of producer %d, so the outcome of its records from offset %d up to its next transaction at offset %d is unknown. RESUME INGEST %s"
+          .formatted(
+              header.producerId(),
+              Math.max(header.baseOffset(), position.nextOffset()),
+              batch.nextTransactionOffset(),
+              batch.isVisible() ? "saves them as committed" : "omits them as aborted");
+    }
     return OpenTransactions.findEvent(batch) instanceof OpenTransactions.Event event
         ? OpenTransactions.findContradiction(listOpenTransactions(header), event)
         : null;
+  }
+
+  /** Returns the open transactions with which a session passes a stop at {@code batch}. */
+  List<OpenTransaction> listResumeTransactions(FetchResult.SourceBatch batch) {
+    if (!needsResume(batch)) {
+      return List.of();
+    }
+    RecordBatch header = batch.header();
+    List<OpenTransaction> transactions = new ArrayList<>(position.openTransactions());
+    transactions.removeIf(open -> open.producerId() == header.producerId());
+    transactions.add(
+        new OpenTransaction(
+            header.producerId(),
+            header.producerEpoch(),
+            header.baseOffset(),
+            !batch.isVisible(),
+            true));
+    return transactions;
+  }
+
+  private boolean needsResume(FetchResult.SourceBatch batch) {
+    return batch.lacksMarker()
+        && batch.header().nextOffset() > position.nextOffset()
+        && !(OpenTransactions.findTransaction(
+                    position.openTransactions(), batch.header().producerId())
+                instanceof OpenTransaction open
+            && open.isResumed()
+            && open.producerEpoch() == batch.header().producerEpoch());
   }
 
   /** {@code nextOffset} is in {@code batch}, at its end, or in the gap before it. */
@@ -137,10 +175,10 @@ final class PartitionTask {
     return range;
   }
 
-  /** Returns none if log compaction may have removed a marker before or in {@code next}. */
+  /** Returns only resumed ones if log compaction may have removed a marker up to {@code next}. */
   private List<OpenTransaction> listOpenTransactions(RecordBatch next) {
-    return next.baseOffset() > position.nextOffset() || Objects.equals(next.countOrNull(), 0)
-        ? List.of()
+    return TransactionMarkers.mayFollowRemovedMarker(next, position.nextOffset())
+        ? OpenTransactions.listResumedTransactions(position.openTransactions())
         : position.openTransactions();
   }
 

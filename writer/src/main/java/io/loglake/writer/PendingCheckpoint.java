@@ -182,9 +182,10 @@ final class PendingCheckpoint {
       if (committed.nextOffset() == startOffset) {
         // Log compaction may have removed the marker of an inherited transaction.
         ReadSession.Range continued =
-            TableOptions.parse(table).allowsCompactedTopic()
-                ? range
-                : range.inheritTransactions(committed.openTransactions());
+            range.inheritTransactions(
+                TableOptions.parse(table).allowsCompactedTopic()
+                    ? OpenTransactions.listResumedTransactions(committed.openTransactions())
+                    : committed.openTransactions());
         if (continued != null) {
           return continued;
         }

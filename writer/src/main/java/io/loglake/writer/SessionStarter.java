@@ -130,7 +130,8 @@ final class SessionStarter {
       stopAtPosition(
           task,
           "Offsets %d to %d were deleted from Kafka before they were saved"
-              .formatted(offset, logStart - 1));
+              .formatted(offset, logStart - 1),
+          List.of());
       return;
     }
     task.invalidateSession();
@@ -145,14 +146,16 @@ final class SessionStarter {
     stopAtPosition(
         task,
         "Kafka truncated the log to offset %d or lower; the committed offset is %d. The lost records below it are saved: do not produce them again. Any later ones are not saved"
-            .formatted(maxOffset, offset));
+            .formatted(maxOffset, offset),
+        List.of());
   }
 
   /**
    * Ends the task's session. If its position is the committed one, the partition is stopped.
    * Otherwise the next session finds out whether {@code reason} applies there.
    */
-  void stopAtPosition(PartitionTask task, String reason) {
+  void stopAtPosition(
+      PartitionTask task, String reason, List<SourcePosition.OpenTransaction> resumeTransactions) {
     int partition = task.share.partition();
     context
         .findLatestTable(table.tableId())
@@ -162,7 +165,7 @@ final class SessionStarter {
                     && findTopic().isPresent())
         .ifPresent(
             latest ->
-                new StoppedPartition(partition, task.position, reason)
+                new StoppedPartition(partition, task.position, reason, resumeTransactions)
                     .publish(context.catalog(), latest));
     task.endSession();
   }

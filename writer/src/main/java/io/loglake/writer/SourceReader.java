@@ -255,7 +255,10 @@ final class SourceReader {
     for (FetchResult.SourceBatch batch : result.batches()) {
       try {
         if (task.findStopReason(batch) instanceof String reason) {
-          endSession(task, () -> sessionStarter.stopAtPosition(task, reason));
+          endSession(
+              task,
+              () ->
+                  sessionStarter.stopAtPosition(task, reason, task.listResumeTransactions(batch)));
           return;
         }
 

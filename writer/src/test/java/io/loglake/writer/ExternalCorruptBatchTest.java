@@ -2,6 +2,7 @@ package io.loglake.writer;
 
 import static io.loglake.kafka.KafkaTestCluster.TOPIC;
 import static io.loglake.kafka.KafkaTestCluster.waitUntil;
+import static io.loglake.writer.ExternalKafka.MAX_BATCH_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.Futures;
@@ -15,22 +16,16 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import kafka.server.KafkaConfig;
-import kafka.server.KafkaRaftServer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.metadata.storage.Formatter;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,53 +38,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ExternalCorruptBatchTest {
   private static final int BASE_OFFSET_INDEX = 7;
   private static final int EPOCH_INDEX = 15;
-  private static final int MAX_BATCH_BYTES = 4 << 20;
-  private static final String HOST =
-      "127.%d.%d.1"
-          .formatted(
-              ThreadLocalRandom.current().nextInt(1, 255),
-              ThreadLocalRandom.current().nextInt(256));
-  private static final String CLIENT_ADDRESS = HOST + ":1094";
-  private static final String CONTROLLER_ADDRESS = HOST + ":1095";
 
   @TempDir private static Path directory;
-  private static KafkaRaftServer server;
+  private static ExternalKafka kafka;
 
   @BeforeAll
   static void startKafka() throws Exception {
-    new Formatter()
-        .setNodeId(1)
-        .setClusterId(Uuid.randomUuid().toString())
-        .addDirectory(directory.toString())
-        .setMetadataLogDirectory(directory.toString())
-        .setControllerListenerName("CONTROLLER")
-        .run();
-    Map<String, String> properties =
-        new HashMap<>(
-            Map.of(
-                "node.id", "1",
-                "process.roles", "broker,controller",
-                "listeners",
-                    "PLAINTEXT://" + CLIENT_ADDRESS + ",CONTROLLER://" + CONTROLLER_ADDRESS,
-                "controller.listener.names", "CONTROLLER",
-                "controller.quorum.voters", "1@" + CONTROLLER_ADDRESS,
-                "initial.broker.registration.timeout.ms", "600000",
-                "num.partitions", "8",
-                "message.max.bytes", "" + MAX_BATCH_BYTES,
-                "log.dirs", directory.toString()));
-    for (String key : List.of("replication.factor", "min.isr", "num.partitions")) {
-      properties.put("transaction.state.log." + key, "1");
-    }
-    server = new KafkaRaftServer(new KafkaConfig(properties), Time.SYSTEM);
-    server.startup();
+    kafka = new ExternalKafka(directory);
     createLogWithCorruptLastBatch(0, BASE_OFFSET_INDEX, 3);
     createLogWithCorruptLastBatch(1, EPOCH_INDEX, 3);
   }
 
   @AfterAll
   static void stopKafka() {
-    server.shutdown();
-    server.awaitShutdown();
+    kafka.close();
   }
 
   @Test
@@ -155,7 +117,7 @@ class ExternalCorruptBatchTest {
             new TestCluster(
                 Map.of(
                     "kafka.bootstrap_servers",
-                    CLIENT_ADDRESS,
+                    kafka.getAddress(),
                     "writer.checkpoint_interval",
                     "300ms"));
         var aborting = cluster.createProducer(Map.of("transactional.id", "aborting"));
@@ -207,7 +169,7 @@ class ExternalCorruptBatchTest {
     List<Long> searchOffsets = new ArrayList<>();
     try (BatchFetcher fetcher =
         new BatchFetcher(
-            Map.of("bootstrap.servers", CLIENT_ADDRESS),
+            Map.of("bootstrap.servers", kafka.getAddress()),
             TOPIC,
             Uuid.ZERO_UUID,
             false,
@@ -246,7 +208,7 @@ class ExternalCorruptBatchTest {
   void fetchesNothingFromAnotherTopicWithTheSameName(long offset) {
     try (BatchFetcher fetcher =
         new BatchFetcher(
-            Map.of("bootstrap.servers", CLIENT_ADDRESS),
+            Map.of("bootstrap.servers", kafka.getAddress()),
             TOPIC,
             Uuid.randomUuid(),
             false,
@@ -275,7 +237,7 @@ class ExternalCorruptBatchTest {
         new KafkaProducer<>(
             Map.<String, Object>of(
                 "bootstrap.servers",
-                CLIENT_ADDRESS,
+                kafka.getAddress(),
                 "transactional.id",
                 transactionalId,
                 "transaction.timeout.ms",
@@ -293,7 +255,7 @@ class ExternalCorruptBatchTest {
   private static List<FetchResult.SourceBatch> fetchAbortedBatch(int partition, int recordBytes)
       throws IOException {
     TestTransactions.produceTransactions(
-        Map.of("bootstrap.servers", CLIENT_ADDRESS), partition, recordBytes);
+        Map.of("bootstrap.servers", kafka.getAddress()), partition, recordBytes);
     CorruptBatchTest.flipBits(
         directory.resolve("%s-%d/%020d.txnindex".formatted(TOPIC, partition, 0)),
         TestTransactions.PRODUCER_ID_INDEX,
@@ -324,7 +286,7 @@ class ExternalCorruptBatchTest {
         new KafkaProducer<>(
             Map.<String, Object>of(
                 "bootstrap.servers",
-                CLIENT_ADDRESS,
+                kafka.getAddress(),
                 "linger.ms",
                 60_000,
                 "batch.size",
@@ -357,7 +319,7 @@ class ExternalCorruptBatchTest {
     List<FetchResult.SourceBatch> batches = new ArrayList<>();
     try (BatchFetcher fetcher =
         new BatchFetcher(
-            Map.of("bootstrap.servers", CLIENT_ADDRESS),
+            Map.of("bootstrap.servers", kafka.getAddress()),
             TOPIC,
             Uuid.ZERO_UUID,
             allowsGaps,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.SourcePosition.OpenTransaction;
+import io.loglake.ingest.StoppedPartition;
 import io.loglake.ingest.fetch.FetchResult.SourceBatch;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
@@ -38,7 +39,7 @@ class OpenTransactionsTest {
             createBatch(0, 0), createMarker(1, ControlRecordType.COMMIT), createBatch(2, 1));
 
     assertThat(task.position.openTransactions())
-        .containsExactly(new OpenTransaction(PRODUCER_ID, (short) 1, 2, false));
+        .containsExactly(new OpenTransaction(PRODUCER_ID, (short) 1, 2, false, false));
   }
 
   @Test
@@ -48,8 +49,8 @@ class OpenTransactionsTest {
 
   @Test
   void passesOnlyUnfinishedTransactionsThroughAStripe() {
-    var finished = new OpenTransaction(PRODUCER_ID, (short) 0, 0, false);
-    var unfinished = new OpenTransaction(PRODUCER_ID + 1, (short) 0, 0, true);
+    var finished = new OpenTransaction(PRODUCER_ID, (short) 0, 0, false, false);
+    var unfinished = new OpenTransaction(PRODUCER_ID + 1, (short) 0, 0, true, false);
     List<OpenTransaction> inherited = List.of(finished, unfinished);
 
     ReadSession.Range committing =
@@ -59,6 +60,46 @@ class OpenTransactionsTest {
     assertThat(committing.inheritTransactions(inherited).end().openTransactions())
         .containsExactly(unfinished);
     assertThat(aborting.inheritTransactions(inherited)).isNull();
+  }
+
+  @Test
+  void stopsBeforeATransactionWithoutAMarkerUntilOneResume() {
+    PartitionTask task = readBatches();
+    SourceBatch first = createBatchWithoutMarker(0, 0);
+    assertThat(task.findStopReason(first)).contains("no marker", "from offset 0");
+
+    var stop = new StoppedPartition(0, task.position, "", task.listResumeTransactions(first));
+    task.startSession(stop.createResumePosition(task.position));
+    for (SourceBatch batch :
+        List.of(
+            first,
+            createBatchWithoutMarker(1, 0),
+            createBatch(2, 1),
+            createMarker(3, ControlRecordType.COMMIT))) {
+      assertThat(task.findStopReason(batch)).isNull();
+      task.advancePosition(batch, batch.header().nextOffset());
+    }
+
+    assertThat(task.findStopReason(createBatchWithoutMarker(4, 2))).contains("from offset 4");
+  }
+
+  @Test
+  void resumesOneProducerEpochAcrossGaps() {
+    PartitionTask task = readBatches();
+    SourceBatch first = createBatchWithoutMarker(5, 0);
+    task.startSession(task.position.withOpenTransactions(task.listResumeTransactions(first)));
+
+    for (SourceBatch batch : List.of(first, createBatchWithoutMarker(9, 0))) {
+      assertThat(task.findStopReason(batch)).isNull();
+      task.advancePosition(batch, batch.header().nextOffset());
+    }
+
+    assertThat(task.findStopReason(createBatchWithoutMarker(10, 1))).contains("from offset 10");
+  }
+
+  private static SourceBatch createBatchWithoutMarker(long offset, int producerEpoch) {
+    SourceBatch batch = createBatch(offset, producerEpoch);
+    return new SourceBatch(batch.header(), batch.bytes(), true, offset + 1);
   }
 
   private static PartitionTask readBatches(SourceBatch... batches) {

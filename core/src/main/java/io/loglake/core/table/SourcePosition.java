@@ -38,9 +38,16 @@ public record SourcePosition(
     }
   }
 
-  /** {@code isAborted} is the outcome that the broker's transaction index reported. */
+  /**
+   * @param isAborted the outcome that the broker's transaction index reported
+   * @param isResumed whether RESUME INGEST has accepted that Kafka wrote no marker for it
+   */
   public record OpenTransaction(
-      long producerId, short producerEpoch, long firstOffset, boolean isAborted) {}
+      long producerId,
+      short producerEpoch,
+      long firstOffset,
+      boolean isAborted,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isResumed) {}
 
   public SourcePosition {
     openTransactions = List.copyOf(Objects.requireNonNullElse(openTransactions, List.of()));

@@ -4,6 +4,7 @@ import io.loglake.core.table.SourcePosition.Fingerprint;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /** What one fetch returned for one partition. */
 public sealed interface FetchResult {
@@ -44,8 +45,23 @@ public sealed interface FetchResult {
 
   /**
    * {@code isVisible} is false for a transaction marker and for a batch of an aborted transaction.
+   *
+   * @param nextTransactionOffset null unless Kafka wrote no marker for the batch's transaction.
+   *     Then it is the start of the producer's next one, whose outcome {@code isVisible} reports.
    */
-  record SourceBatch(RecordBatch header, ByteBuffer bytes, boolean isVisible) {
+  record SourceBatch(
+      RecordBatch header,
+      ByteBuffer bytes,
+      boolean isVisible,
+      @Nullable Long nextTransactionOffset) {
+    public SourceBatch(RecordBatch header, ByteBuffer bytes, boolean isVisible) {
+      this(header, bytes, isVisible, null);
+    }
+
+    public boolean lacksMarker() {
+      return nextTransactionOffset != null;
+    }
+
     public Fingerprint createFingerprint() {
       return new Fingerprint(
           header.baseOffset(), header.nextOffset(), header.checksum(), header.maxTimestamp());

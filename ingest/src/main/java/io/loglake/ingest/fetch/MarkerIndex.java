@@ -1,6 +1,7 @@
 package io.loglake.ingest.fetch;
 
 import io.loglake.ingest.fetch.FetchResult.SourceBatch;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +15,18 @@ final class MarkerIndex {
   /** By offset. Of a producer's consecutive markers with one outcome, only the last is stored. */
   private final Map<Long, NavigableMap<Long, Outcome>> outcomesByProducerId = new HashMap<>();
 
+  /** The first batch of each transaction that is open at {@link #endOffset}. */
+  private final Map<Long, TransactionStart> startsByProducerId = new HashMap<>();
+
+  private final List<MissingMarker> missingMarkers = new ArrayList<>();
+
   private long startOffset;
   private long endOffset;
+
+  private record TransactionStart(long offset, short producerEpoch) {}
+
+  /** The producer's next transaction starts at {@code endOffset}. */
+  private record MissingMarker(long producerId, long startOffset, long endOffset) {}
 
   enum Outcome {
     COMMITTED,
@@ -30,16 +41,19 @@ final class MarkerIndex {
   /** Makes the range start at {@code offset}. It becomes empty unless it contains that offset. */
   void moveStartOffset(long offset) {
     if (offset < startOffset || offset >= endOffset) {
-      outcomesByProducerId.clear();
+      clearMarkers();
       endOffset = offset;
     }
     startOffset = offset;
+    missingMarkers.removeIf(missing -> missing.endOffset() <= offset);
     outcomesByProducerId.values().forEach(outcomes -> outcomes.headMap(offset).clear());
     outcomesByProducerId.values().removeIf(Map::isEmpty);
   }
 
   void clearMarkers() {
     outcomesByProducerId.clear();
+    startsByProducerId.clear();
+    missingMarkers.clear();
     endOffset = startOffset;
   }
 
@@ -48,9 +62,16 @@ final class MarkerIndex {
     for (SourceBatch batch : batches) {
       RecordBatch header = batch.header();
       if (header.nextOffset() > endOffset) {
+        if (TransactionMarkers.mayFollowRemovedMarker(header, endOffset)) {
+          startsByProducerId.clear();
+        }
         endOffset = header.nextOffset();
-        if (header.isControlBatch() && TransactionMarkers.isPartOfTransaction(header)) {
-          addMarker(header);
+        if (TransactionMarkers.isPartOfTransaction(header)) {
+          if (header.isControlBatch()) {
+            addMarker(header);
+          } else {
+            addDataBatch(header);
+          }
         }
       }
     }
@@ -63,7 +84,37 @@ final class MarkerIndex {
     return marker == null ? null : marker.getValue();
   }
 
+  /**
+   * Returns the offset at which data of another producer epoch follows the record with no marker
+   * between, or null.
+   */
+  @Nullable Long findUnmarkedEndOffset(long producerId, long recordOffset) {
+    for (MissingMarker missing : missingMarkers) {
+      if (missing.producerId() == producerId
+          && missing.startOffset() <= recordOffset
+          && recordOffset < missing.endOffset()) {
+        return missing.endOffset();
+      }
+    }
+    return null;
+  }
+
+  private void addDataBatch(RecordBatch batch) {
+    TransactionStart start = startsByProducerId.get(batch.producerId());
+    if (start != null) {
+      if (start.producerEpoch() == batch.producerEpoch()) {
+        return;
+      }
+      missingMarkers.add(new MissingMarker(batch.producerId(), start.offset(), batch.baseOffset()));
+    }
+    startsByProducerId.put(
+        batch.producerId(), new TransactionStart(batch.baseOffset(), batch.producerEpoch()));
+  }
+
   private void addMarker(RecordBatch marker) {
+    // A timeout or fencing raises the marker's epoch, so a marker of any epoch ends the
+    // transaction.
+    startsByProducerId.remove(marker.producerId());
     Outcome outcome =
         TransactionMarkers.isAbortMarker(marker) ? Outcome.ABORTED : Outcome.COMMITTED;
     NavigableMap<Long, Outcome> outcomes =

@@ -15,6 +15,13 @@ public final class TransactionMarkers {
         && ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT;
   }
 
+  /**
+   * Returns whether log compaction may have removed a marker from {@code offset} to {@code batch}.
+   */
+  public static boolean mayFollowRemovedMarker(RecordBatch batch, long offset) {
+    return batch.baseOffset() > offset || Objects.equals(batch.countOrNull(), 0);
+  }
+
   /** Returns false for a batch that log compaction has emptied. */
   public static boolean isPartOfTransaction(RecordBatch batch) {
     return batch.isTransactional() && !Objects.equals(batch.countOrNull(), 0);

@@ -97,6 +97,7 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
    */
   ValidatedBatches confirmByMarkers(MarkerIndex markers) {
     markers.addBatches(batches);
+    List<FetchResult.SourceBatch> confirmed = new ArrayList<>(batches);
     for (int index = 0; index < batches.size(); index++) {
       RecordBatch header = batches.get(index).header();
       if (header.isControlBatch() || !TransactionMarkers.isPartOfTransaction(header)) {
@@ -104,16 +105,23 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
       }
       MarkerIndex.Outcome outcome = markers.findOutcome(header.producerId(), header.lastOffset());
       if (outcome == null) {
-        return new ValidatedBatches(batches.subList(0, index), null);
+        return new ValidatedBatches(confirmed.subList(0, index), null);
       }
       if (batches.get(index).isVisible() != (outcome == MarkerIndex.Outcome.COMMITTED)) {
         return new ValidatedBatches(
-            batches.subList(0, index),
+            confirmed.subList(0, index),
             "The transaction index is corrupt: it contradicts the marker of the batch at offset "
                 + header.baseOffset());
       }
+      if (markers.findUnmarkedEndOffset(header.producerId(), header.lastOffset())
+          instanceof Long endOffset) {
+        FetchResult.SourceBatch batch = batches.get(index);
+        confirmed.set(
+            index,
+            new FetchResult.SourceBatch(header, batch.bytes(), batch.isVisible(), endOffset));
+      }
     }
-    return this;
+    return new ValidatedBatches(confirmed, error);
   }
 
   /** Returns false if the last of {@code batches}, and not {@code next}, may be the corrupt one. */

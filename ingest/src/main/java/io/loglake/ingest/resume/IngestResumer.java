@@ -56,6 +56,10 @@ public final class IngestResumer {
       Map<Integer, StoppedPartition> stops = StoppedPartition.findAll(catalog, table);
       Map<Integer, SourcePosition> replacements =
           resolvePositions(table, topic, stops.keySet(), statedOffsets, cancellationCheck);
+      stops.forEach(
+          (partition, stop) ->
+              replacements.computeIfPresent(
+                  partition, (_, position) -> stop.createResumePosition(position)));
       Map<Integer, SourcePosition> expected =
           Map.copyOf(Maps.filterKeys(table.getSourcePositions(), replacements::containsKey));
       cancellationCheck.run();

@@ -122,6 +122,55 @@ class ValidatedBatchesTest {
     assertThat(result.error()).contains("corrupt");
   }
 
+  @Test
+  void flagsTheBatchesBeforeAProducerEpochRisesWithoutAMarker() {
+    assertThat(
+            listOffsetsWithoutMarker(
+                createData(0, 0), createData(1, 0), createData(2, 1), createMarker(3, 2)))
+        .containsExactly(0L, 1L);
+  }
+
+  @Test
+  void flagsNoBatchBeforeAMarkerOfAHigherEpochOrAGap() {
+    assertThat(
+            listOffsetsWithoutMarker(
+                createData(0, 0), createMarker(1, 2), createData(2, 3), createMarker(3, 4)))
+        .isEmpty();
+    assertThat(listOffsetsWithoutMarker(createData(0, 0), createData(2, 1), createMarker(3, 2)))
+        .isEmpty();
+  }
+
+  private static List<Long> listOffsetsWithoutMarker(MemoryRecords... batches) {
+    ByteBuffer log = ByteBuffer.allocate(1024);
+    for (MemoryRecords batch : batches) {
+      log.put(batch.buffer());
+    }
+    ValidatedBatches result =
+        ValidatedBatches.splitRecords(
+                MemoryRecords.readableRecords(log.flip()), List.of(), 0, true, true)
+            .confirmByMarkers(new MarkerIndex());
+    assertThat(result.batches()).hasSameSizeAs(batches);
+    return result.batches().stream()
+        .filter(FetchResult.SourceBatch::lacksMarker)
+        .map(batch -> batch.header().baseOffset())
+        .toList();
+  }
+
+  private static MemoryRecords createData(long offset, int producerEpoch) {
+    return MemoryRecords.withTransactionalRecords(
+        offset, Compression.NONE, 7, (short) producerEpoch, 0, 0, new SimpleRecord(new byte[1]));
+  }
+
+  private static MemoryRecords createMarker(long offset, int producerEpoch) {
+    return MemoryRecords.withEndTransactionMarker(
+        offset,
+        0,
+        0,
+        7,
+        (short) producerEpoch,
+        new EndTransactionMarker(ControlRecordType.COMMIT, 0));
+  }
+
   private static MemoryRecords createRecords(List<List<Long>> offsetsByBatch) {
     ByteBuffer buffer = ByteBuffer.allocate(1024);
     for (List<Long> offsets : offsetsByBatch) {
