@@ -31,3 +31,9 @@ The script selects tests by package and name, so `ArchitectureTest` refuses a te
 
 The first version limited the processes with `jobs` and collected their exit codes with `wait`. Bash had discarded one finished job, and a run without a failed test
 exited with 127. Short stub jobs did not show this. `xargs -P` replaced both.
+
+## A cluster for each test class
+
+`HistoryBenchmarkTest` passed every repeated run alone and several full runs, then failed two full runs with an index out of bounds. The first guesses were a race in the oracle and the time of day.
+In fact `SourceTopicTest` creates a topic `history` with one partition, the benchmark expects four, and all classes of a JVM shared one cluster. Which classes share a JVM depends on timing.
+Renaming the topic would have left every other pair of 22 classes open to the same mistake, so each class now gets a new cluster and a new PostgreSQL server. The benchmark also names a topic that is too small.

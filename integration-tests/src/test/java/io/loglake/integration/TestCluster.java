@@ -35,9 +35,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * A multi-process cluster on free ports. Tests that only use a cluster call {@link #getShared} and
- * pick their own table names; tests that stop nodes or need other settings call {@link #start}.
- * Logs stay in {@code target/clusters}.
+ * A multi-process cluster on free ports. Tests that only use a cluster call {@link #getShared};
+ * tests that stop nodes or need other settings call {@link #start}. Logs stay in {@code
+ * target/clusters}.
  */
 public final class TestCluster implements AutoCloseable {
   /**
@@ -73,14 +73,20 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /**
-   * Returns this JVM's cluster: {@link #SMALL} with two query nodes. Do not close it or stop its
-   * nodes.
+   * Returns the current test class's cluster: {@link #SMALL} with two query nodes. Do not close it
+   * or stop its nodes.
    */
   public static synchronized TestCluster getShared() {
     if (shared == null) {
       shared = start(SMALL.withNodeCount(Role.QUERY, 2).withResources(SMALL.coreCount(), 8L << 30));
     }
     return shared;
+  }
+
+  static synchronized void closeShared() {
+    try (TestCluster _ = shared) {
+      shared = null;
+    }
   }
 
   public static TestCluster start(ClusterOptions options) {

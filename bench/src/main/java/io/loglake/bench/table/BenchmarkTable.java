@@ -148,7 +148,12 @@ public final class BenchmarkTable implements AutoCloseable {
   }
 
   public SourceTopics.Topic getTopic() {
-    return ProfileTables.waitForTopic(topics, definition.name());
+    SourceTopics.Topic topic = ProfileTables.waitForTopic(topics, definition.name());
+    Benchmarks.requireValid(
+        topic.partitionCount() >= getDataset().partitionCount(),
+        "Topic %s has %d partitions, expected %d; use another --table"
+            .formatted(definition.name(), topic.partitionCount(), getDataset().partitionCount()));
+    return topic;
   }
 
   /** Returns the end offset of each Kafka partition. */

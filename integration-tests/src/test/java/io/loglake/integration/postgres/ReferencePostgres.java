@@ -17,7 +17,7 @@ import java.util.UUID;
 
 /**
  * A real PostgreSQL 15 server (UTC, locale C.UTF-8), the reference for SQL behavior. It runs until
- * the JVM exits. {@code scripts/install-test-clients} installs it.
+ * the test class ends. {@code scripts/install-test-clients} installs it.
  */
 public final class ReferencePostgres {
   private static final Path PROGRAM_DIRECTORY =
@@ -42,6 +42,7 @@ public final class ReferencePostgres {
   private final PortRange ports = PortRange.reserve();
   private final String password = UUID.randomUUID().toString();
   private final Path directory = Files.createTempDirectory("loglake-postgres-");
+  private final Thread shutdownHook = new Thread(this::deleteServer);
 
   private ReferencePostgres() throws IOException {
     runProgram(
@@ -51,7 +52,7 @@ public final class ReferencePostgres {
         "--pwfile=" + Files.writeString(directory.resolve("password"), password),
         "--locale=C.UTF-8",
         "--no-sync");
-    Runtime.getRuntime().addShutdownHook(new Thread(this::deleteServer));
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
     runProgram(
         "pg_ctl",
         "start",
@@ -68,6 +69,15 @@ public final class ReferencePostgres {
       }
     }
     return shared;
+  }
+
+  public static synchronized void closeShared() {
+    ReferencePostgres server = shared;
+    shared = null;
+    if (server != null) {
+      Runtime.getRuntime().removeShutdownHook(server.shutdownHook);
+      server.deleteServer();
+    }
   }
 
   /** Returns the URL for psql and psycopg. */
