@@ -20,6 +20,7 @@ The figures here are single runs on eight cores of a busy machine, with 10 to 30
 Writing 30 million rows took 13 s. The replay generates the time of every event, because one late row in a night's checkpoint decides with which files it merges.
 Sizes and the shares of bucket ranges come from samples. It models one writer, merges without duration and no cutting of an oversized hot bucket, and it has not been compared with a long real ingest.
 It follows new thresholds, groups and levels by itself. A new way to divide a merge's output, such as by day, must be added to `MergePreview.Merge`.
+[daily-files.md](daily-files.md) added days and the cutting of hot buckets, and has the new file counts.
 
 ## Clocks
 

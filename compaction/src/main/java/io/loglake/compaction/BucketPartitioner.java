@@ -13,6 +13,7 @@ import java.util.TreeSet;
  */
 final class BucketPartitioner {
   private final long targetFileBytes;
+  private final int minPartCount;
 
   /** At index {@code bucket + 1}, the estimated bytes of all buckets up to it that are not hot. */
   private final double[] cumulativeBytes = new double[Buckets.BUCKET_COUNT + 1];
@@ -20,20 +21,24 @@ final class BucketPartitioner {
   private final TreeSet<Integer> hotBuckets = new TreeSet<>();
   private final List<List<BucketRange>> parts = new ArrayList<>();
 
-  private BucketPartitioner(long targetFileBytes) {
+  private BucketPartitioner(long targetFileBytes, int minPartCount) {
+    this.minPartCount = minPartCount;
     this.targetFileBytes = targetFileBytes;
   }
 
   /**
    * Returns parts that cover every bucket once: first each hot bucket, then nodes of the bucket
    * tree without their hot buckets. Splitting the tree down to a hot bucket would leave a small
-   * file at each depth.
+   * file at each depth. A node wider than 1 / {@code minPartCount} of the buckets is split even
+   * below the target size.
    */
-  static List<List<BucketRange>> partitionBuckets(List<DataFile> files, long targetFileBytes) {
-    if (files.stream().mapToLong(DataFile::sizeBytes).sum() <= targetFileBytes) {
+  static List<List<BucketRange>> partitionBuckets(
+      List<DataFile> files, long targetFileBytes, int minPartCount) {
+    if (minPartCount == 1
+        && files.stream().mapToLong(DataFile::sizeBytes).sum() <= targetFileBytes) {
       return List.of(List.of(BucketRange.ALL));
     }
-    BucketPartitioner partitioner = new BucketPartitioner(targetFileBytes);
+    BucketPartitioner partitioner = new BucketPartitioner(targetFileBytes, minPartCount);
     partitioner.estimateSizes(files);
     partitioner.splitNode(BucketRange.ALL);
     return partitioner.parts;
@@ -74,8 +79,12 @@ final class BucketPartitioner {
   }
 
   private void splitNode(BucketRange node) {
+    long maxBytes =
+        (long) node.getBucketCount() * minPartCount > Buckets.BUCKET_COUNT
+            ? CompactionSettings.computeMinSplitBytes(targetFileBytes)
+            : targetFileBytes;
     if (node.getBucketCount() > 1
-        && cumulativeBytes[node.end()] - cumulativeBytes[node.start()] > targetFileBytes) {
+        && cumulativeBytes[node.end()] - cumulativeBytes[node.start()] > maxBytes) {
       int middle = (node.start() + node.end()) / 2;
       splitNode(new BucketRange(node.start(), middle));
       splitNode(new BucketRange(middle, node.end()));

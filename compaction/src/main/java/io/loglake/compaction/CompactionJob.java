@@ -110,10 +110,12 @@ final class CompactionJob {
   private List<MergeTask> createMergeTasks() {
     TimeRange mainTimes =
         plan.separatesOutliers(targetFileBytes)
-            ? TimeSampler.estimateMainTimes(store, schema, plan.inputs())
+            ? TimeSampler.computeMainTimes(TimeSampler.sampleTimes(store, schema, plan.inputs()))
             : TimeRange.ALL;
-    List<List<BucketRange>> parts =
-        BucketPartitioner.partitionBuckets(plan.inputs(), targetFileBytes);
+    List<List<BucketRange>> parts = plan.partitionBuckets(targetFileBytes);
+    List<Long> timeBoundaries =
+        plan.computeTimeBoundaries(
+            targetFileBytes, () -> TimeSampler.sampleTimes(store, schema, plan.inputs()));
     return parts.stream()
         .map(
             buckets ->
@@ -128,6 +130,7 @@ final class CompactionJob {
                     targetFileBytes,
                     Long.MIN_VALUE,
                     mainTimes,
+                    timeBoundaries,
                     parts.size() > 1,
                     false,
                     null))
@@ -145,6 +148,7 @@ final class CompactionJob {
         targetFileBytes,
         plan.expiryMillis(),
         new TimeRange(plan.expiryMillis(), Long.MAX_VALUE),
+        List.of(),
         false,
         plan.inputs().size() == 1,
         null);
@@ -188,6 +192,7 @@ final class CompactionJob {
             targetFileBytes,
             Long.MIN_VALUE,
             TimeRange.ALL,
+            List.of(),
             false,
             false,
             null);

@@ -9,6 +9,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.BackgroundSlowdown;
+import io.loglake.core.cluster.BucketRing;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
@@ -106,7 +107,7 @@ final class CompactionPlanner implements AutoCloseable {
     startMillis = monotonicMillis.getAsLong();
     dispatcher = new TaskDispatcher(catalog, client);
     dataPolicy = new CompactionPolicy(settings);
-    rejectedPolicy = new CompactionPolicy(settings, MAX_REJECTED_RECORD_BYTES);
+    rejectedPolicy = new CompactionPolicy(settings, MAX_REJECTED_RECORD_BYTES, false);
     reservations = new FileReservations(monotonicMillis);
   }
 
@@ -206,6 +207,12 @@ final class CompactionPlanner implements AutoCloseable {
     if (files.getVersion() < 0 || (key.isRejected() && files.getVersion() != table.getVersion())) {
       files.reloadFiles(key.findFiles(table, TimeRange.ALL), table.getVersion(), nowMillis);
     }
+    DailyLayout layout =
+        DailyLayout.create(
+            settings,
+            context.clock().millis(),
+            BucketRing.listBlobMembers(catalog.getNodes()).size(),
+            TableOptions.parse(table.getDefinition()).retention());
     Consumer<JobPlan> starter = plan -> startJob(key, key.getSchema(table), files, plan);
     planRetention(table, key, files, nowMillis).forEach(starter);
     startJobs(
@@ -219,9 +226,29 @@ final class CompactionPlanner implements AutoCloseable {
         false,
         slotCount,
         () ->
-            policy.planFinalMerge(files.listCandidates(nowMillis), files.getIdleMillis(nowMillis)),
+            policy.planFinalMerge(
+                excludeDaysBeingSplit(key, files.listCandidates(nowMillis)),
+                files.getIdleMillis(nowMillis),
+                layout),
         starter);
     return files;
+  }
+
+  /** A day that merged before a running split commits would get a second set of daily files. */
+  private List<CompactionPolicy.Candidate> excludeDaysBeingSplit(
+      MergeCandidates.Key key, List<CompactionPolicy.Candidate> candidates) {
+    List<TimeRange> splitTimes =
+        jobs.stream()
+            .filter(job -> job.key.equals(key) && job.plan.splitsDays())
+            .map(job -> DayPartitioner.computeTimeRange(job.plan.inputs()))
+            .toList();
+    return candidates.stream()
+        .filter(
+            candidate ->
+                candidate.file().level() < CompactionPolicy.INDEXED_LEVEL
+                    || DayPartitioner.countDays(candidate.file().times()) > 1
+                    || splitTimes.stream().noneMatch(candidate.file().times()::overlaps))
+        .toList();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
@@ -7,17 +8,32 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.format.SecondaryIndexes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Decides which files to merge next. It is a function of the files and their ages alone. */
+/**
+ * Decides which files to merge next. It is a function of the files, their ages and a {@link
+ * DailyLayout}; see journal/design/daily-files.md.
+ */
 final class CompactionPolicy {
-  static final int FINAL_LEVEL = 2;
+  /** Files of this level have all secondary indexes, and are split by day. */
+  static final int INDEXED_LEVEL = 2;
+
+  /** Files of this level have one bucket range of a closed day, and never merge again. */
+  static final int DAILY_LEVEL = 3;
+
+  /** Files that together span at most this many days are split by day, however small they are. */
+  private static final int MAX_ALWAYS_SPLIT_DAY_COUNT = 8;
+
+  /** A full level-2 file of one day and at most this many buckets is local on 1,000 nodes. */
+  private static final int MAX_FINAL_BUCKET_COUNT = 64;
 
   private static final int SMALL_FILE_MERGE_COUNT = 8;
 
@@ -33,8 +49,16 @@ final class CompactionPolicy {
   private static final Comparator<DataFile> TIME_ORDER =
       Comparator.comparingLong((DataFile file) -> file.times().maxMillis())
           .thenComparing(DataFile::path);
+  private static final Comparator<DataFile> BUCKET_ORDER =
+      Comparator.comparing(
+              (DataFile file) -> BucketPartitioner.findEnclosingNode(file.buckets()),
+              Comparator.comparingInt(BucketRange::getBucketCount)
+                  .reversed()
+                  .thenComparingInt(BucketRange::start))
+          .thenComparing(TIME_ORDER);
   private final CompactionSettings settings;
   private final long maxRowBytes;
+  private final boolean splitsDays;
 
   /** A file that no job is using, and the time since the planner first saw it. */
   record Candidate(DataFile file, long ageMillis) {}
@@ -54,18 +78,24 @@ final class CompactionPolicy {
   }
 
   CompactionPolicy(CompactionSettings settings) {
-    this(settings, 0);
+    this(settings, 0, true);
   }
 
   /** {@code maxRowBytes} is the size of the largest row, or 0 if rows fit an ordinary page. */
-  CompactionPolicy(CompactionSettings settings, long maxRowBytes) {
+  CompactionPolicy(CompactionSettings settings, long maxRowBytes, boolean splitsDays) {
+    this.splitsDays = splitsDays;
     this.settings = settings;
     this.maxRowBytes = maxRowBytes;
   }
 
   /** Returns whether {@code file} can ever be the input of a merge. */
   boolean isCandidate(DataFile file) {
-    return file.level() < FINAL_LEVEL || settings.isSmall(file);
+    if (file.level() != INDEXED_LEVEL) {
+      return file.level() < INDEXED_LEVEL;
+    }
+    return settings.isSmall(file)
+        || needsDaySplit(List.of(file))
+        || (splitsDays && file.buckets().getBucketCount() > MAX_FINAL_BUCKET_COUNT);
   }
 
   Optional<JobPlan> planLevel0Merge(List<Candidate> candidates) {
@@ -84,7 +114,8 @@ final class CompactionPolicy {
   }
 
   /** {@code idleMillis} is the time since the last level-0 file arrived. */
-  Optional<JobPlan> planFinalMerge(List<Candidate> candidates, long idleMillis) {
+  Optional<JobPlan> planFinalMerge(
+      List<Candidate> candidates, long idleMillis, DailyLayout layout) {
     boolean isIdle =
         idleMillis >= IDLE_DELAY_FACTOR * settings.level0Delay().toMillis()
             && candidates.stream().noneMatch(candidate -> candidate.file.level() == 0);
@@ -96,10 +127,10 @@ final class CompactionPolicy {
                     candidate -> createGroupKey(candidate.file),
                     LinkedHashMap::new,
                     Collectors.toList()));
-    List<Candidate> smallFiles =
+    List<Candidate> mergedFiles =
         new ArrayList<>(
             candidates.stream()
-                .filter(candidate -> candidate.file.level() == FINAL_LEVEL)
+                .filter(candidate -> candidate.file.level() == INDEXED_LEVEL)
                 .toList());
     for (Map.Entry<GroupKey, List<Candidate>> group : groups.entrySet()) {
       if (group.getValue().size() >= computeMergeThreshold(group.getKey().node)) {
@@ -112,24 +143,108 @@ final class CompactionPolicy {
       if (group.size() > 1) {
         return Optional.of(createFinalMerge(group));
       }
-      group.stream().filter(candidate -> settings.isSmall(candidate.file)).forEach(smallFiles::add);
+      DataFile file = group.getFirst().file;
+      if (settings.isSmall(file) || needsDaySplit(List.of(file))) {
+        mergedFiles.addAll(group);
+      }
     }
-    // Retention separates rows with a NULL time from the others; merging them again would undo
-    // that.
-    return smallFiles.stream()
-        .collect(
-            Collectors.partitioningBy(
-                candidate -> RetentionPolicy.hasOnlyNullTimes(candidate.file)))
-        .values()
-        .stream()
-        .filter(files -> files.size() >= (isIdle ? 2 : SMALL_FILE_MERGE_COUNT))
-        .findFirst()
-        .map(
-            files ->
-                JobPlan.createMerge(
-                    selectOldest(files, settings.getMaxInputCount(), settings.targetFileBytes()),
-                    FINAL_LEVEL))
+    Collection<List<Candidate>> timeGroups =
+        mergedFiles.stream()
+            .collect(
+                Collectors.groupingBy(
+                    candidate -> findTimeNode(candidate.file),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .values();
+    return findPlan(timeGroups, this::planDaySplit)
+        .or(() -> findPlan(timeGroups, group -> planDailyMerge(group, isIdle, layout)))
+        .or(() -> findPlan(timeGroups, group -> planSmallFileMerge(group, isIdle)))
         .or(() -> planSingleFileRewrite(joinedGroups));
+  }
+
+  private static Optional<JobPlan> findPlan(
+      Collection<List<Candidate>> groups, Function<List<Candidate>, Optional<JobPlan>> planner) {
+    return groups.stream().map(planner).flatMap(Optional::stream).findFirst();
+  }
+
+  /**
+   * Level-2 files merge only within a node of the day tree, so no merge undoes a split. Files of
+   * only NULL times, which retention also writes, always have their own node.
+   */
+  private DayPartitioner.Node findTimeNode(DataFile file) {
+    return DayPartitioner.findEnclosingNode(
+        splitsDays || RetentionPolicy.hasOnlyNullTimes(file) ? file.times() : TimeRange.ALL);
+  }
+
+  private boolean needsDaySplit(List<DataFile> files) {
+    long dayCount = DayPartitioner.countDays(DayPartitioner.computeTimeRange(files));
+    return splitsDays
+        && dayCount > 1
+        && (dayCount <= MAX_ALWAYS_SPLIT_DAY_COUNT || hasMinSplitBytes(files));
+  }
+
+  private boolean hasMinSplitBytes(List<DataFile> files) {
+    return files.stream().mapToLong(DataFile::sizeBytes).sum()
+        > CompactionSettings.computeMinSplitBytes(settings.targetFileBytes());
+  }
+
+  private Optional<JobPlan> planDaySplit(List<Candidate> group) {
+    return needsDaySplit(Lists.transform(group, Candidate::file))
+        ? Optional.of(
+            JobPlan.createDaySplit(
+                selectOldest(group, settings.getMaxInputCount(), settings.getMaxJobBytes())))
+        : Optional.empty();
+  }
+
+  /**
+   * A day that exceeds one job is merged in several, each of files with similar bucket ranges. A
+   * job may have twice the usual size, because a bucket is in 45 to 58 level-2 files a day.
+   */
+  private Optional<JobPlan> planDailyMerge(
+      List<Candidate> group, boolean isIdle, DailyLayout layout) {
+    DayPartitioner.Node node = findTimeNode(group.getFirst().file);
+    boolean isDue =
+        node.dayCount() == 1
+            && node.startDay() < layout.firstOpenDay()
+            && (isIdle || isOverdue(group, settings.level1Delay()))
+            && hasMinSplitBytes(Lists.transform(group, Candidate::file));
+    return isDue
+        ? Optional.of(
+            JobPlan.createDailyMerge(
+                selectFiles(
+                    group,
+                    BUCKET_ORDER,
+                    settings.getMaxInputCount(),
+                    2 * settings.getMaxJobBytes()),
+                layout.minPartCount()))
+        : Optional.empty();
+  }
+
+  /**
+   * While {@code group} receives files, a file larger than all smaller ones together is left out,
+   * so that each rewrite of a row doubles the size of its file.
+   */
+  private Optional<JobPlan> planSmallFileMerge(List<Candidate> group, boolean isTableIdle) {
+    boolean isIdle =
+        isTableIdle
+            || group.stream()
+                .allMatch(
+                    candidate -> candidate.ageMillis >= settings.getDayCloseDelay().toMillis());
+    List<Candidate> files =
+        group.stream()
+            .filter(candidate -> settings.isSmall(candidate.file))
+            .sorted(Comparator.comparingLong(candidate -> candidate.file.sizeBytes()))
+            .collect(Collectors.toCollection(ArrayList::new));
+    long sizeBytes = files.stream().mapToLong(candidate -> candidate.file.sizeBytes()).sum();
+    while (!isIdle && !files.isEmpty() && 2 * files.getLast().file.sizeBytes() > sizeBytes) {
+      sizeBytes -= files.removeLast().file.sizeBytes();
+    }
+    return files.size() >= (isIdle ? 2 : SMALL_FILE_MERGE_COUNT)
+        ? Optional.of(
+            JobPlan.createMerge(
+                selectOldest(files, settings.getMaxInputCount(), settings.targetFileBytes()),
+                INDEXED_LEVEL))
+        : Optional.empty();
   }
 
   /** Only a level-2 file has all secondary indexes, so a group of one file is rewritten too. */
@@ -156,10 +271,12 @@ final class CompactionPolicy {
   }
 
   private JobPlan createFinalMerge(List<Candidate> group) {
-    return JobPlan.createMerge(
+    List<DataFile> inputs =
         selectOldest(
-            group, Math.min(settings.getMaxInputCount(), settings.mergeFactor()), Long.MAX_VALUE),
-        FINAL_LEVEL);
+            group, Math.min(settings.getMaxInputCount(), settings.mergeFactor()), Long.MAX_VALUE);
+    return needsDaySplit(inputs)
+        ? JobPlan.createDaySplit(inputs)
+        : JobPlan.createMerge(inputs, INDEXED_LEVEL);
   }
 
   /**
@@ -202,16 +319,21 @@ final class CompactionPolicy {
     return candidates.stream().anyMatch(candidate -> candidate.ageMillis >= delay.toMillis());
   }
 
+  private List<DataFile> selectOldest(List<Candidate> candidates, int maxCount, long maxBytes) {
+    return selectFiles(candidates, TIME_ORDER, maxCount, maxBytes);
+  }
+
   /**
-   * Returns the files with the oldest rows, within both limits but at least one. A task holds a
+   * Returns the first files in {@code order}, within both limits but at least one. A task holds a
    * decoded page of each, so files that may have very large rows are merged in smaller groups.
    */
-  private List<DataFile> selectOldest(List<Candidate> candidates, int maxCount, long maxBytes) {
+  private List<DataFile> selectFiles(
+      List<Candidate> candidates, Comparator<DataFile> order, int maxCount, long maxBytes) {
     List<DataFile> selected = new ArrayList<>();
     long sizeBytes = 0;
     long pageBytes = 0;
     for (DataFile file :
-        candidates.stream().map(Candidate::file).sorted(TIME_ORDER).limit(maxCount).toList()) {
+        candidates.stream().map(Candidate::file).sorted(order).limit(maxCount).toList()) {
       sizeBytes += file.sizeBytes();
       pageBytes += Math.min(maxRowBytes, (file.widestColumnBytes() + 1L) * file.rowCount());
       if ((sizeBytes > maxBytes && !selected.isEmpty())

@@ -71,6 +71,16 @@ public record CompactionSettings(
     return file.sizeBytes() < targetFileBytes / 3;
   }
 
+  /** Returns the size below which rows are not worth dividing for pruning or for locality. */
+  static long computeMinSplitBytes(long targetFileBytes) {
+    return targetFileBytes / 16;
+  }
+
+  /** Returns the time after midnight by which the previous day's punctual rows are at level 2. */
+  Duration getDayCloseDelay() {
+    return level1Delay.multipliedBy(2);
+  }
+
   /** Lowers the target size until one task fits {@code heapBytes}. */
   CompactionSettings fitToHeap(long heapBytes) {
     return new CompactionSettings(

@@ -1,10 +1,12 @@
 package io.loglake.compaction;
 
 import io.loglake.core.cluster.BackgroundSlowdown;
+import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange.Operation;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,26 +15,58 @@ import org.jspecify.annotations.Nullable;
  * @param outputLevel the level of merged files; retention keeps each file's level
  * @param retention for RETENTION, the table option that it was planned with
  * @param expiryMillis for RETENTION, the start of the oldest time partition that is kept
+ * @param splitsDays whether the output is split at midnights
+ * @param minPartCount the least number of bucket ranges of the output, if it is large enough
  */
 record JobPlan(
     Operation operation,
     List<DataFile> inputs,
     int outputLevel,
     @Nullable Duration retention,
-    long expiryMillis) {
+    long expiryMillis,
+    boolean splitsDays,
+    int minPartCount) {
   static JobPlan createMerge(List<DataFile> inputs, int outputLevel) {
-    return new JobPlan(Operation.COMPACT, inputs, outputLevel, null, Long.MIN_VALUE);
+    return new JobPlan(Operation.COMPACT, inputs, outputLevel, null, Long.MIN_VALUE, false, 1);
+  }
+
+  static JobPlan createDaySplit(List<DataFile> inputs) {
+    return new JobPlan(
+        Operation.COMPACT, inputs, CompactionPolicy.INDEXED_LEVEL, null, Long.MIN_VALUE, true, 1);
+  }
+
+  static JobPlan createDailyMerge(List<DataFile> inputs, int minPartCount) {
+    return new JobPlan(
+        Operation.COMPACT,
+        inputs,
+        CompactionPolicy.DAILY_LEVEL,
+        null,
+        Long.MIN_VALUE,
+        false,
+        minPartCount);
   }
 
   static JobPlan createRetention(List<DataFile> inputs, Duration retention, long expiryMillis) {
-    return new JobPlan(Operation.RETENTION, inputs, 0, retention, expiryMillis);
+    return new JobPlan(Operation.RETENTION, inputs, 0, retention, expiryMillis, false, 1);
+  }
+
+  List<List<BucketRange>> partitionBuckets(long targetFileBytes) {
+    return BucketPartitioner.partitionBuckets(inputs, targetFileBytes, minPartCount);
+  }
+
+  /** See {@link DayPartitioner#computeBoundaries}. */
+  List<Long> computeTimeBoundaries(long targetFileBytes, Supplier<long[]> sampleTimes) {
+    return splitsDays
+        ? DayPartitioner.computeBoundaries(
+            inputs, CompactionSettings.computeMinSplitBytes(targetFileBytes), sampleTimes)
+        : List.of();
   }
 
   /**
    * Returns whether queries or ingest wait for this job: level-0 files are the costly ones to read.
    */
   boolean isUrgent() {
-    return outputLevel < CompactionPolicy.FINAL_LEVEL;
+    return outputLevel < CompactionPolicy.INDEXED_LEVEL;
   }
 
   /** Splitting a small job by time would only make small files; level-1 files are already split. */

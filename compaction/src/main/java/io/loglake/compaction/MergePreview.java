@@ -16,15 +16,21 @@ import java.util.function.ToLongFunction;
 public final class MergePreview {
   private final CompactionSettings settings;
   private final CompactionPolicy policy;
+  private final int blobNodeCount;
 
   /**
-   * A merge of {@code inputs}. Each of {@code parts} becomes a file of its rows in {@code
-   * mainTimes}. All other rows share one more file.
+   * A merge of {@code inputs}. Each of {@code parts} becomes files of its rows in {@code
+   * mainTimes}, which are split at {@code timeBoundaries}. All other rows share one more file.
    */
   public record Merge(
-      List<DataFile> inputs, int outputLevel, List<List<BucketRange>> parts, TimeRange mainTimes) {}
+      List<DataFile> inputs,
+      int outputLevel,
+      List<List<BucketRange>> parts,
+      TimeRange mainTimes,
+      List<Long> timeBoundaries) {}
 
-  public MergePreview(CompactionSettings settings) {
+  public MergePreview(CompactionSettings settings, int blobNodeCount) {
+    this.blobNodeCount = blobNodeCount;
     this.settings = settings;
     policy = new CompactionPolicy(settings);
   }
@@ -41,6 +47,7 @@ public final class MergePreview {
    */
   public Optional<Merge> planMerge(
       Collection<DataFile> files,
+      long wallMillis,
       ToLongFunction<DataFile> getAgeMillis,
       Function<List<DataFile>, long[]> sampleTimes) {
     List<CompactionPolicy.Candidate> candidates =
@@ -49,15 +56,20 @@ public final class MergePreview {
             .toList();
     return policy
         .planLevel0Merge(candidates)
-        .or(() -> policy.planFinalMerge(candidates, 0))
+        .or(
+            () ->
+                policy.planFinalMerge(
+                    candidates, 0, DailyLayout.create(settings, wallMillis, blobNodeCount, null)))
         .map(
             plan ->
                 new Merge(
                     plan.inputs(),
                     plan.outputLevel(),
-                    BucketPartitioner.partitionBuckets(plan.inputs(), settings.targetFileBytes()),
+                    plan.partitionBuckets(settings.targetFileBytes()),
                     plan.separatesOutliers(settings.targetFileBytes())
                         ? TimeSampler.computeMainTimes(sampleTimes.apply(plan.inputs()))
-                        : TimeRange.ALL));
+                        : TimeRange.ALL,
+                    plan.computeTimeBoundaries(
+                        settings.targetFileBytes(), () -> sampleTimes.apply(plan.inputs()))));
   }
 }

@@ -95,11 +95,12 @@ final class MergeRunner {
     boolean keepsAllRows =
         task.deletedRows() == null
             && task.expiryMillis() == Long.MIN_VALUE
-            && task.mainTimes().equals(TimeRange.ALL);
+            && task.mainTimes().equals(TimeRange.ALL)
+            && task.timeBoundaries().isEmpty();
     if (task.inputs().size() > 1
         || !keepsAllRows
         || file.level() != 1
-        || task.outputLevel() != CompactionPolicy.FINAL_LEVEL
+        || task.outputLevel() != CompactionPolicy.INDEXED_LEVEL
         || file.sizeBytes() > MAX_COPY_FILL * task.targetFileBytes()
         || RowRange.countRows(Futures.await(openInput(file)).pages) != file.rowCount()) {
       return null;
@@ -143,8 +144,8 @@ final class MergeRunner {
                                         / inputBytes))))
                 .toList(),
             chunkBytes);
-    RollingWriter mainWriter =
-        new RollingWriter(task, task.mainTimes(), rowCount, chunkBytes, this::storeFile);
+    PartitionedWriter mainWriter =
+        new PartitionedWriter(task, rowCount, chunkBytes, this::storeFile);
     RollingWriter outlierWriter =
         new RollingWriter(task, TimeRange.ALL, rowCount, chunkBytes, this::storeFile);
     for (List<Batch> chunk = merger.readChunk(); !chunk.isEmpty(); chunk = merger.readChunk()) {
@@ -158,7 +159,7 @@ final class MergeRunner {
       mainWriter.addChunk(mainRows);
       outlierWriter.addChunk(outliers);
     }
-    mainWriter.finish().ifPresent(this::storeFile);
+    mainWriter.finish();
     List<EncodedFile> returnedFiles = new ArrayList<>();
     outlierWriter
         .finish()

@@ -9,6 +9,7 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.format.EncodedFile;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     bucket
  * @param expiryMillis rows with an earlier time are dropped; a NULL time never expires
  * @param mainTimes rows with a time outside this range go to separate files
+ * @param timeBoundaries ascending times; no file has rows both before one and at or after it
  * @param returnsOutliers whether a small file of such rows is returned instead of stored
  * @param freesSpace whether the output alone replaces a larger file, and so may use reserved space
  * @param deletedRows the rows to drop from the only input, or null
@@ -31,12 +33,18 @@ record MergeTask(
     long targetFileBytes,
     long expiryMillis,
     TimeRange mainTimes,
+    List<Long> timeBoundaries,
     boolean returnsOutliers,
     boolean freesSpace,
     @Nullable RowPositions deletedRows) {
 
   /** The least target size of a deletion, which sets the sizes of its fetches and chunks. */
   private static final long MIN_DELETION_TARGET_BYTES = 8 << 20;
+
+  MergeTask {
+    // The request of an older planner has no timeBoundaries.
+    timeBoundaries = Objects.requireNonNullElse(timeBoundaries, List.of());
+  }
 
   /**
    * Returns a task that copies {@code file}, to the same blob nodes, without the rows at {@code
@@ -53,6 +61,7 @@ record MergeTask(
         Math.max(MIN_DELETION_TARGET_BYTES, file.sizeBytes()),
         Long.MIN_VALUE,
         TimeRange.ALL,
+        List.of(),
         false,
         false,
         positions);

@@ -19,14 +19,20 @@ final class RetentionPolicy {
    * the longest of which {@code retention} has two.
    */
   static long computeExpiryMillis(Duration retention, long nowMillis) {
-    long partitionMillis =
-        Stream.of(Duration.ofDays(1), Duration.ofHours(1))
-            .filter(partition -> retention.compareTo(partition.multipliedBy(2)) >= 0)
-            .findFirst()
-            .orElse(Duration.ofMinutes(1))
-            .toMillis();
+    long partitionMillis = selectPartition(retention).toMillis();
     long oldestMillis = Math.max(Long.MIN_VALUE / 2, nowMillis - retention.toMillis());
     return oldestMillis - Math.floorMod(oldestMillis, partitionMillis);
+  }
+
+  static boolean expiresWholeDays(Duration retention) {
+    return selectPartition(retention).equals(Duration.ofDays(1));
+  }
+
+  private static Duration selectPartition(Duration retention) {
+    return Stream.of(Duration.ofDays(1), Duration.ofHours(1))
+        .filter(partition -> retention.compareTo(partition.multipliedBy(2)) >= 0)
+        .findFirst()
+        .orElse(Duration.ofMinutes(1));
   }
 
   static boolean hasOnlyNullTimes(DataFile file) {

@@ -14,6 +14,9 @@ import java.util.function.Consumer;
 
 /** Sorts consecutive chunks of rows and writes them to as many files as their size needs. */
 final class RollingWriter {
+  /** A file is closed at this multiple of the target size, however few rows remain. */
+  static final double MAX_FILL = 1.7;
+
   private final MergeTask task;
 
   private final TimeRange times;
@@ -56,10 +59,27 @@ final class RollingWriter {
     return writer.getRowCount() == 0 ? Optional.empty() : Optional.of(writer);
   }
 
+  long getPendingBytes() {
+    return pendingBytes;
+  }
+
+  long getEncodedBytes() {
+    return writer.getRowCount() == 0 ? 0 : writer.getSizeBytes();
+  }
+
+  /** Passes the encoded rows, if any, to the consumer. Pending rows go to the next file. */
+  void closeFile() {
+    if (writer.getRowCount() > 0) {
+      fileConsumer.accept(writer);
+      writer = new DataFileWriter(task.schema(), task.outputLevel());
+    }
+  }
+
   /** A file grows past the target size if that avoids a small last file. */
   private boolean isFileFull() {
     double fill = (double) writer.getSizeBytes() / task.targetFileBytes();
-    return fill >= 1.7 || (fill >= 1 && fill * remainingRowCount / writer.getRowCount() >= 0.5);
+    return fill >= MAX_FILL
+        || (fill >= 1 && fill * remainingRowCount / writer.getRowCount() >= 0.5);
   }
 
   /** A NULL time counts as the lowest. */
@@ -86,7 +106,7 @@ final class RollingWriter {
     return count;
   }
 
-  private void writePendingRows() {
+  void writePendingRows() {
     int[] positions = RowSorter.sortRows(task.schema(), pendingBatches);
     int rowCount = removeSkippedRows(positions);
     // Encoded rows are no larger than in memory, so one step adds at most a quarter of the target
@@ -95,8 +115,7 @@ final class RollingWriter {
         Math.max(1, task.targetFileBytes() / 4 * positions.length / Math.max(1, pendingBytes));
     for (int start = 0, end; start < rowCount; start = end) {
       if (isFileFull()) {
-        fileConsumer.accept(writer);
-        writer = new DataFileWriter(task.schema(), task.outputLevel());
+        closeFile();
       }
       end = start + (int) Math.min(rowCount - start, maxStepRows);
       writer.appendRows(pendingBatches, Arrays.copyOfRange(positions, start, end));

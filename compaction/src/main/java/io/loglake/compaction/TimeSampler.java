@@ -29,7 +29,8 @@ final class TimeSampler {
 
   private TimeSampler() {}
 
-  static TimeRange estimateMainTimes(ObjectStore store, TableSchema schema, List<DataFile> files) {
+  /** Returns the ascending times of a sample of the rows. A NULL time is the lowest value. */
+  static long[] sampleTimes(ObjectStore store, TableSchema schema, List<DataFile> files) {
     List<Column> columns = List.of(schema.getColumn(schema.timeFieldId()));
     long stride =
         Math.max(RUN_ROWS, files.stream().mapToLong(DataFile::rowCount).sum() / RUN_COUNT);
@@ -48,16 +49,14 @@ final class TimeSampler {
                 .thenCompose(reader -> reader.fetchRows(columns, runs, ReadPriority.BACKGROUND)));
       }
     }
-    long[] sample =
-        fetches.stream()
-            .map(fetch -> (LongVector) Futures.await(fetch).decodeColumn(0))
-            .flatMapToLong(
-                times ->
-                    IntStream.range(0, times.size())
-                        .mapToLong(row -> times.isNull(row) ? Long.MIN_VALUE : times.values()[row]))
-            .sorted()
-            .toArray();
-    return computeMainTimes(sample);
+    return fetches.stream()
+        .map(fetch -> (LongVector) Futures.await(fetch).decodeColumn(0))
+        .flatMapToLong(
+            times ->
+                IntStream.range(0, times.size())
+                    .mapToLong(row -> times.isNull(row) ? Long.MIN_VALUE : times.values()[row]))
+        .sorted()
+        .toArray();
   }
 
   /** {@code sample} is in ascending order. */

@@ -89,7 +89,10 @@ final class CompactionBenchmark {
         }
       }
       level1Files.addAll(
-          mergeFiles(level0Files, 1, TimeSampler.estimateMainTimes(store, SCHEMA, level0Files)));
+          mergeFiles(
+              level0Files,
+              1,
+              TimeSampler.computeMainTimes(TimeSampler.sampleTimes(store, SCHEMA, level0Files))));
     }
     printColumnSizes(mergeFiles(level1Files, 2, TimeRange.ALL));
   }
@@ -97,7 +100,7 @@ final class CompactionBenchmark {
   private List<DataFile> mergeFiles(List<DataFile> inputs, int level, TimeRange mainTimes) {
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     List<DataFile> outputs =
-        BucketPartitioner.partitionBuckets(inputs, TARGET_BYTES).stream()
+        BucketPartitioner.partitionBuckets(inputs, TARGET_BYTES, 1).stream()
             .map(
                 buckets ->
                     new MergeTask(
@@ -109,6 +112,7 @@ final class CompactionBenchmark {
                         TARGET_BYTES,
                         Long.MIN_VALUE,
                         mainTimes,
+                        List.of(),
                         false,
                         false,
                         null))

@@ -40,6 +40,47 @@ class CompactionPolicyTest {
   @ValueSource(longs = {20_000, 125_000, 2_000_000})
   void convergesToTargetSizeWithTwoRewrites(long rowsPerSecond) {
     Duration duration = Duration.ofHours(4);
+    ingestRows(rowsPerSecond, duration);
+    nowMillis += Duration.ofMinutes(10).toMillis();
+    runJobs(Duration.ofMinutes(10).toMillis());
+    Set<DataFile> files = creationMillisByFile.keySet();
+    long filesPerDay = createdFileCount * Duration.ofDays(1).dividedBy(duration);
+    double rewriteCount = (double) rewrittenRowCount / (rowsPerSecond * duration.toSeconds());
+    double meanBytes = files.stream().mapToLong(DataFile::sizeBytes).average().orElseThrow();
+    System.out.printf(
+        "%d rows/s: %d files a day, %.3f rewrites, %d live files of %.0f MiB%n",
+        rowsPerSecond, filesPerDay, rewriteCount, files.size(), meanBytes / (1 << 20));
+    assertThat(filesPerDay).isLessThan(300_000);
+    assertThat(rewriteCount).isLessThan(2.01);
+    assertThat(meanBytes).isGreaterThan(SETTINGS.targetFileBytes() / 2.0);
+    assertThat(files)
+        .filteredOn(SETTINGS::isSmall)
+        .filteredOn(policy::isCandidate)
+        .extracting(file -> DayPartitioner.computeDay(file.times().maxMillis()))
+        .doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {30_000, 60_000})
+  void mergesClosedDayWithOneMoreRewrite(long rowsPerSecond) {
+    Duration duration = Duration.ofHours(27);
+    ingestRows(rowsPerSecond, duration);
+
+    List<DataFile> closedFiles =
+        creationMillisByFile.keySet().stream()
+            .filter(file -> DayPartitioner.computeDay(file.times().maxMillis()) == 0)
+            .toList();
+    double rewriteCount = (double) rewrittenRowCount / (rowsPerSecond * duration.toSeconds());
+    long lookupFileCount =
+        closedFiles.stream().filter(file -> file.buckets().contains(30_000)).count();
+    System.out.printf(
+        "%d rows/s: %.3f rewrites, %d files of the closed day, %d of them for one key%n",
+        rowsPerSecond, rewriteCount, closedFiles.size(), lookupFileCount);
+    assertThat(rewriteCount).isLessThan(3);
+    assertThat(lookupFileCount).isLessThanOrEqualTo(12);
+  }
+
+  private void ingestRows(long rowsPerSecond, Duration duration) {
     long checkpointRows = rowsPerSecond * CHECKPOINT_MILLIS / 1000;
     long writerCount = Math.ceilDiv(checkpointRows, MAX_CHECKPOINT_ROWS);
     for (; nowMillis < duration.toMillis(); nowMillis += CHECKPOINT_MILLIS) {
@@ -54,19 +95,6 @@ class CompactionPolicyTest {
       assertThat(creationMillisByFile.keySet().stream().filter(file -> file.level() == 0).count())
           .isLessThanOrEqualTo(7 * writerCount);
     }
-    nowMillis += Duration.ofMinutes(10).toMillis();
-    runJobs(Duration.ofMinutes(10).toMillis());
-    Set<DataFile> files = creationMillisByFile.keySet();
-    long filesPerDay = createdFileCount * Duration.ofDays(1).dividedBy(duration);
-    double rewriteCount = (double) rewrittenRowCount / (rowsPerSecond * duration.toSeconds());
-    double meanBytes = files.stream().mapToLong(DataFile::sizeBytes).average().orElseThrow();
-    System.out.printf(
-        "%d rows/s: %d files a day, %.3f rewrites, %d live files of %.0f MiB%n",
-        rowsPerSecond, filesPerDay, rewriteCount, files.size(), meanBytes / (1 << 20));
-    assertThat(filesPerDay).isLessThan(300_000);
-    assertThat(rewriteCount).isLessThan(2.01);
-    assertThat(meanBytes).isGreaterThan(SETTINGS.targetFileBytes() / 2.0);
-    assertThat(files).filteredOn(SETTINGS::isSmall).hasSizeLessThan(2);
   }
 
   @Test
@@ -127,7 +155,12 @@ class CompactionPolicyTest {
       Optional<JobPlan> plan =
           policy
               .planLevel0Merge(candidates)
-              .or(() -> policy.planFinalMerge(candidates, idleMillis));
+              .or(
+                  () ->
+                      policy.planFinalMerge(
+                          candidates,
+                          idleMillis,
+                          DailyLayout.create(SETTINGS, nowMillis, 57, null)));
       if (plan.isEmpty()) {
         return;
       }
@@ -149,13 +182,28 @@ class CompactionPolicyTest {
     if (plan.outputLevel() == 1 && rowCount * ROW_BYTES > SETTINGS.targetFileBytes() / 3) {
       addFile(1, rowCount / 1000, List.of(BucketRange.ALL), times);
       times =
-          new TimeRange(times.maxMillis() - Duration.ofMinutes(12).toMillis(), times.maxMillis());
+          new TimeRange(
+              Math.max(0, times.maxMillis() - SETTINGS.level0Delay().toMillis()),
+              times.maxMillis());
       mainShare = 0.999;
     }
-    for (List<BucketRange> part :
-        BucketPartitioner.partitionBuckets(inputs, SETTINGS.targetFileBytes())) {
+    List<Long> boundaries =
+        plan.computeTimeBoundaries(SETTINGS.targetFileBytes(), () -> new long[0]);
+    for (int index = 0; index <= boundaries.size(); index++) {
+      long minMillis = index == 0 ? times.minMillis() : boundaries.get(index - 1);
+      long maxMillis = index == boundaries.size() ? times.maxMillis() : boundaries.get(index) - 1;
+      addParts(
+          plan,
+          new TimeRange(minMillis, maxMillis),
+          mainShare * (maxMillis - minMillis + 1) / (times.maxMillis() - times.minMillis() + 1));
+    }
+  }
+
+  private void addParts(JobPlan plan, TimeRange times, double rowShare) {
+    List<DataFile> inputs = plan.inputs();
+    for (List<BucketRange> part : plan.partitionBuckets(SETTINGS.targetFileBytes())) {
       double partRows =
-          mainShare
+          rowShare
               * inputs.stream()
                   .mapToDouble(
                       file -> part.stream().mapToDouble(buckets -> countRows(file, buckets)).sum())

@@ -400,6 +400,7 @@ class CompactionTest {
             source.file().sizeBytes(),
             Long.MIN_VALUE,
             TimeRange.ALL,
+            List.of(),
             false,
             false,
             null);

@@ -14,6 +14,7 @@ import io.loglake.bench.table.EventChunk;
 import io.loglake.bench.table.EventOrder;
 import io.loglake.bench.table.TableOption;
 import io.loglake.catalog.Catalog;
+import io.loglake.core.cluster.BucketRing;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.vector.Batch;
 import io.loglake.server.ClusterConnection;
@@ -77,7 +78,10 @@ final class HistoryTable {
       return;
     }
     List<PlannedFile> files =
-        LayoutSimulation.planFiles(target.getDataset(), target.getCluster().getSettings());
+        LayoutSimulation.planFiles(
+            target.getDataset(),
+            target.getCluster().getSettings(),
+            BucketRing.listBlobMembers(catalog.getNodes()).size());
     Benchmarks.printProgress(
         "Files that compaction would have left, by level: "
             + files.stream()

@@ -49,6 +49,7 @@ final class LayoutSimulation {
 
   private final Dataset dataset;
   private final MergePreview policy;
+  private final long targetFileBytes;
   private final long checkpointMillis;
   private final SplittableRandom random = new SplittableRandom(0);
 
@@ -63,9 +64,10 @@ final class LayoutSimulation {
   private long fileCount;
 
   /** Measures the distribution of buckets, the lateness and the encoded size on a sample. */
-  private LayoutSimulation(Dataset dataset, Settings settings) {
+  private LayoutSimulation(Dataset dataset, Settings settings, int blobNodeCount) {
     this.dataset = dataset;
-    policy = new MergePreview(CompactionSettings.parse(settings));
+    policy = new MergePreview(CompactionSettings.parse(settings), blobNodeCount);
+    targetFileBytes = CompactionSettings.parse(settings).targetFileBytes();
     // Level-0 merges erase the interval, and a short one would only lengthen the replay.
     checkpointMillis = Settings.DEFAULTS.get(IngestSettings.CHECKPOINT_INTERVAL).toMillis();
     EventChunk chunk = new EventChunk(0, 0);
@@ -92,8 +94,8 @@ final class LayoutSimulation {
   }
 
   /** Returns the files at the start of the live records. Those that can still merge come last. */
-  static List<PlannedFile> planFiles(Dataset dataset, Settings settings) {
-    return new LayoutSimulation(dataset, settings).replayCheckpoints();
+  static List<PlannedFile> planFiles(Dataset dataset, Settings settings, int blobNodeCount) {
+    return new LayoutSimulation(dataset, settings, blobNodeCount).replayCheckpoints();
   }
 
   private List<PlannedFile> replayCheckpoints() {
@@ -159,6 +161,7 @@ final class LayoutSimulation {
     while (policy
             .planMerge(
                 candidatesByPath.values().stream().map(PlannedFile::metadata).toList(),
+                nowMillis,
                 file -> nowMillis - getCandidate(file).createdMillis(),
                 this::sampleTimes)
             .orElse(null)
@@ -175,36 +178,67 @@ final class LayoutSimulation {
         separatesOutliers
             ? ImmutableRangeSet.of(Range.closed(main.minMillis(), main.maxMillis()))
             : ALL_TIMES;
-    double mainShare =
-        separatesOutliers
-            ? (double)
-                    Arrays.stream(sampleTimes(merge.inputs())).filter(mainTimes::contains).count()
-                / TIME_SAMPLE_SIZE
-            : 1;
+    long[] sample =
+        separatesOutliers || !merge.timeBoundaries().isEmpty()
+            ? sampleTimes(merge.inputs())
+            : new long[0];
     LongSummaryStatistics times =
         merge.inputs().stream()
             .flatMapToLong(
                 file -> LongStream.of(file.times().minMillis(), file.times().maxMillis()))
             .summaryStatistics();
     merge.inputs().forEach(file -> candidatesByPath.remove(file.path()));
-    for (List<BucketRange> part : merge.parts()) {
-      if (!part.isEmpty()) {
-        addFile(
-            merge.outputLevel(),
-            selectRows(rowSets, toRangeSet(part), mainTimes, mainShare),
-            new BucketRange(part.getFirst().start(), part.getLast().end()),
-            new TimeRange(
-                Math.clamp(main.minMillis(), times.getMin(), times.getMax()),
-                Math.clamp(main.maxMillis(), times.getMin(), times.getMax())),
-            nowMillis);
+    List<Long> boundaries = merge.timeBoundaries();
+    for (int index = 0; index <= boundaries.size(); index++) {
+      long minMillis = index == 0 ? main.minMillis() : boundaries.get(index - 1);
+      long maxMillis = index == boundaries.size() ? main.maxMillis() : boundaries.get(index) - 1;
+      ImmutableRangeSet<Long> partition =
+          boundaries.isEmpty()
+              ? mainTimes
+              : ImmutableRangeSet.of(Range.closed(minMillis, maxMillis));
+      double share = computeShare(sample, partition);
+      for (List<BucketRange> part : merge.parts()) {
+        for (List<RowSet> fileRows :
+            cutHotBucket(part, selectRows(rowSets, toRangeSet(part), partition, share))) {
+          addFile(
+              merge.outputLevel(),
+              fileRows,
+              new BucketRange(part.getFirst().start(), part.getLast().end()),
+              new TimeRange(
+                  Math.clamp(minMillis, times.getMin(), times.getMax()),
+                  Math.clamp(maxMillis, times.getMin(), times.getMax())),
+              nowMillis);
+        }
       }
     }
     addFile(
         merge.outputLevel(),
-        selectRows(rowSets, ALL_BUCKETS, mainTimes.complement(), 1 - mainShare),
+        selectRows(
+            rowSets, ALL_BUCKETS, mainTimes.complement(), 1 - computeShare(sample, mainTimes)),
         BucketRange.ALL,
         new TimeRange(times.getMin(), times.getMax()),
         nowMillis);
+  }
+
+  /** Returns the rows of each file of {@code part}. A hot bucket is cut by arrival time. */
+  private List<List<RowSet>> cutHotBucket(List<BucketRange> part, List<RowSet> rowSets) {
+    boolean isHot = part.size() == 1 && part.getFirst().getBucketCount() == 1;
+    double sizeBytes = bytesPerRow * rowSets.stream().mapToDouble(RowSet::estimatedRowCount).sum();
+    int partFileCount = isHot ? (int) Math.max(1, Math.round(sizeBytes / targetFileBytes)) : 1;
+    Map<Integer, List<RowSet>> rowSetsByFile = new TreeMap<>();
+    double offsetBytes = 0;
+    for (RowSet rows : rowSets) {
+      int index =
+          Math.min(partFileCount - 1, (int) (partFileCount * offsetBytes / Math.max(1, sizeBytes)));
+      rowSetsByFile.computeIfAbsent(index, _ -> new ArrayList<>()).add(rows);
+      offsetBytes += bytesPerRow * rows.estimatedRowCount();
+    }
+    return List.copyOf(rowSetsByFile.values());
+  }
+
+  /** Returns the share of {@code sample} in {@code times}, or 1 for an empty sample. */
+  private static double computeShare(long[] sample, ImmutableRangeSet<Long> times) {
+    return Arrays.stream(sample).map(time -> times.contains(time) ? 1 : 0).average().orElse(1);
   }
 
   /** {@code timeShare} is the estimated share of rows that {@code times} contains. */

@@ -13,21 +13,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LayoutSimulationTest {
   private static final Dataset DATASET =
       new DatasetOptions(0.0005, Duration.ofDays(8))
           .createHistoryDataset("events", 1_800_000_123_456L, 100, true);
 
-  /** The small target makes compaction split buckets and separate late rows. */
+  /** The small target makes compaction split days into many bucket ranges. */
   @ParameterizedTest
-  @CsvSource({"16777216, false", "32768, true"})
-  void putsEachRowInOneFileOfAboutTheTargetSize(long targetBytes, boolean separatesLateRows) {
+  @ValueSource(longs = {4 << 20, 32 << 10})
+  void putsEachRowInOneFileOfAboutTheTargetSize(long targetBytes) {
     List<PlannedFile> files =
         LayoutSimulation.planFiles(
             DATASET,
-            new Settings(Map.of("compaction.target_file_size", Long.toString(targetBytes))));
+            new Settings(Map.of("compaction.target_file_size", Long.toString(targetBytes))),
+            1);
 
     LongStream.Builder expectedIds = LongStream.builder();
     MissingRows missingRows = new MissingDay(DATASET).getInitiallyMissingRows();
@@ -59,10 +60,11 @@ class LayoutSimulationTest {
                 .max()
                 .orElseThrow())
         .isBetween(targetBytes / 3, 2 * targetBytes);
-    assertThat(
-            files.stream()
-                .flatMap(file -> file.rowSets().stream())
-                .anyMatch(rows -> !rows.times().contains(0L)))
-        .isEqualTo(separatesLateRows);
+    assertThat(files.stream().map(PlannedFile::metadata).filter(file -> file.level() > 1))
+        .anyMatch(file -> file.level() == 3)
+        .allMatch(
+            file ->
+                Duration.ofMillis(file.times().minMillis()).toDays()
+                    == Duration.ofMillis(file.times().maxMillis()).toDays());
   }
 }

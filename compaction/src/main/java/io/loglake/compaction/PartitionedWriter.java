@@ -1,0 +1,97 @@
+package io.loglake.compaction;
+
+import com.google.common.primitives.Longs;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.LongVector;
+import io.loglake.format.DataFileWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Writes the rows of each time partition of a task to separate files. All partitions together have
+ * the memory limits of one {@link RollingWriter}.
+ */
+final class PartitionedWriter {
+  private final MergeTask task;
+  private final long[] boundaries;
+  private final long chunkBytes;
+  private final List<RollingWriter> writers;
+
+  PartitionedWriter(
+      MergeTask task, long maxRowCount, long chunkBytes, Consumer<DataFileWriter> fileConsumer) {
+    this.task = task;
+    this.chunkBytes = chunkBytes;
+    boundaries = Longs.toArray(task.timeBoundaries());
+    writers =
+        Stream.generate(
+                () ->
+                    new RollingWriter(
+                        task, task.mainTimes(), maxRowCount, chunkBytes, fileConsumer))
+            .limit(boundaries.length + 1L)
+            .toList();
+  }
+
+  /** Adds rows that all follow the rows of earlier calls in sort order. */
+  void addChunk(List<Batch> batches) {
+    if (boundaries.length == 0) {
+      writers.getFirst().addChunk(batches);
+      return;
+    }
+    List<List<Batch>> partitions =
+        Stream.<List<Batch>>generate(ArrayList::new).limit(writers.size()).toList();
+    batches.forEach(batch -> partitionRows(batch, partitions));
+    for (int index = 0; index < writers.size(); index++) {
+      writers.get(index).addChunk(partitions.get(index));
+    }
+    enforceLimit(RollingWriter::getPendingBytes, chunkBytes, RollingWriter::writePendingRows);
+    enforceLimit(
+        RollingWriter::getEncodedBytes,
+        (long) (RollingWriter.MAX_FILL * task.targetFileBytes()),
+        RollingWriter::closeFile);
+  }
+
+  void finish() {
+    for (RollingWriter writer : writers) {
+      writer.writePendingRows();
+      writer.closeFile();
+    }
+  }
+
+  /** Applies {@code flush} to the largest writer until all have {@code maxBytes} at most. */
+  private void enforceLimit(
+      ToLongFunction<RollingWriter> getBytes, long maxBytes, Consumer<RollingWriter> flush) {
+    while (writers.stream().mapToLong(getBytes).sum() > maxBytes) {
+      flush.accept(Collections.max(writers, Comparator.comparingLong(getBytes)));
+    }
+  }
+
+  private void partitionRows(Batch batch, List<List<Batch>> partitions) {
+    LongVector times =
+        (LongVector) batch.getColumn(task.schema().getColumnIndex(task.schema().timeFieldId()));
+    int[] indexByRow = new int[batch.rowCount()];
+    int[] rowCounts = new int[partitions.size()];
+    for (int row = 0; row < indexByRow.length; row++) {
+      int match = times.isNull(row) ? -1 : Arrays.binarySearch(boundaries, times.values()[row]);
+      indexByRow[row] = match < 0 ? -match - 1 : match + 1;
+      rowCounts[indexByRow[row]]++;
+    }
+    int[][] positions = Arrays.stream(rowCounts).mapToObj(int[]::new).toArray(int[][]::new);
+    for (int row = indexByRow.length - 1; row >= 0; row--) {
+      positions[indexByRow[row]][--rowCounts[indexByRow[row]]] = row;
+    }
+    for (int index = 0; index < positions.length; index++) {
+      int rowCount = positions[index].length;
+      if (rowCount > 0) {
+        partitions
+            .get(index)
+            .add(rowCount == batch.rowCount() ? batch : batch.gather(positions[index], rowCount));
+      }
+    }
+  }
+}
