@@ -20,7 +20,7 @@ public final class BackfillOptions {
       names = "--backfill-level",
       paramLabel = "L",
       description =
-          "Compaction level of the starting files. With 0, they are written like checkpoints and the cluster's writers compact them. Default: ${DEFAULT-VALUE}, the last.")
+          "Compaction level of the starting files. With 0, they are written like checkpoints and the cluster's writers compact them. Default: ${DEFAULT-VALUE}.")
   int level = 2;
 
   public int getThreadCount() {
