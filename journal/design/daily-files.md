@@ -55,7 +55,17 @@ Files of `bench history`, replayed on metadata, before the replay cut hot bucket
 
 The figures before are from history-benchmark.md. Level 3 has 98% of the bytes in both.
 
-BENCH
+`bench history --scale 0.003 --memory 11GiB --cores 6 --scans 3 --lookups 5 --connections 50 --users 20 --ingest-rate 1000 --warmup 20s --duration 40s --samples 40`:
+30 million rows, six `blob,query` nodes, in the order run. The runs are too short for their latencies and CPU times to show a gain. A day has 31 MB, so the least part size, not the node count, sets its file count.
+
+| Version | Files; MB | Remote share of uncached bytes | Dashboards p50 / p99 | Core-seconds a scan | Right answers |
+|---|---|---|---|---|---|
+| Daily | 206; 947 | 5.8% | 88 ms / 868 ms | 0.764 | 35 of 35 |
+| 5de828bd | 50; 944 | 47.7% | 194 ms / 2.52 s | 0.687 | 37 of 37 |
+
+Migration: the same command with `--duration 100s` and this branch, on the `--dir` of the second row. 37 of 37 answers were right, and no query or job failed.
+**Scans took 20 to 35 s in the first minute**, where the other runs' start-up took 13 s; after 70 s dashboards were under 100 ms at p50. Cache reloads after each commit are the likely cause, unconfirmed.
+The directory grew to 5.5 GB, twice the replicated table. The report said 69 files and 20% remote bytes, and whether the migration had ended was not checked.
 
 | Input (`DailyFilesTest`, target of 64 KiB) | Rewrites a row | Files |
 |---|---|---|
@@ -80,12 +90,12 @@ BENCH
 
 ## Remaining steps
 
-1. Run all of `scripts/test`, and the fault reproductions that involve compaction. Have the two changed tests above reviewed.
+1. Only the compaction module, `LayoutSimulationTest`, `ArchitectureTest`, `PruningTest` and `DifferentialTest` were run. Run all of `scripts/test`, L4 again, and the fault reproductions that involve compaction. Have the two changed tests above reviewed.
 2. Keep days apart in `ShardCache.packFiles` and `ShardMaintenance.planMerges`, above some least segment size. That trades full scans of small tables for one-day scans, so measure both.
    It matters while a shard has under 2 million rows a day, which includes both one-machine sizes of `bench history`, or nearly so.
 3. Run `bench history` at full size and `bench peak`, alternating, three times. Measure the CPU and the heap of a split: `PartitionedWriter` copies every page that has one late row, and
    its limit does not count the hash tables of 32 sets of dictionaries. Try a wide table on a 4 GiB writer. `bench peak` writes its own level-2 files, and those of late rows or across midnight are now split at its start.
-4. Upgrade a real e72d234 directory. The whole table is rewritten two or three times without pacing, and replaced files stay until their snapshots expire, so it needs a check of free space.
+4. Upgrade a real e72d234 directory. The whole table is rewritten two or three times, paced only by the background slowdown (see the migration above), and replaced files stay until their snapshots expire, so it needs a check of free space.
    The planner holds all those files meanwhile. An older writer ignores `MergeTask.timeBoundaries`, so during a rolling upgrade a split may repeat without effect.
 5. Pace level 3. A day merges at once, at 02:00 UTC, which is the evening peak in America, and the caches reload it. A job has up to 8 GiB; check it against the upload timeout under background slowdown.
 6. An unordered backfill of over 32 days takes four rewrites. Its last split could write level 3 directly.
