@@ -62,6 +62,10 @@ The figures before are from history-benchmark.md. Level 3 has 98% of the bytes i
 |---|---|---|---|---|---|
 | Daily | 206; 947 | 5.8% | 88 ms / 868 ms | 0.764 | 35 of 35 |
 | 5de828bd | 50; 944 | 47.7% | 194 ms / 2.52 s | 0.687 | 37 of 37 |
+| Daily | 227; 947 | 5.8% | 57 ms / 1.06 s | 0.691 | 36 of 36 |
+| 5de828bd | 31; 944 | 47.5% | 33 ms / 397 ms | 0.485 | 35 of 35 |
+
+Locality repeats; latency does not. CPU a scan was higher with daily files in both pairs, by 11% and 42%. It includes JIT compilation and background loads, and the cause is unknown.
 
 Migration: the same command with `--duration 100s` and this branch, on the `--dir` of the second row. 37 of 37 answers were right, and no query or job failed.
 **Scans took 20 to 35 s in the first minute**, where the other runs' start-up took 13 s; after 70 s dashboards were under 100 ms at p50. Cache reloads after each commit are the likely cause, unconfirmed.
