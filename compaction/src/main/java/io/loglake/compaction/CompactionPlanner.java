@@ -62,6 +62,7 @@ final class CompactionPlanner implements AutoCloseable {
   private final ObjectStore store;
   private final TaskDispatcher dispatcher;
   private final CompactionPolicy dataPolicy;
+  private final CompactionPolicy tinyTablePolicy;
   private final CompactionPolicy rejectedPolicy;
   private final FileReservations reservations;
 
@@ -107,6 +108,7 @@ final class CompactionPlanner implements AutoCloseable {
     startMillis = monotonicMillis.getAsLong();
     dispatcher = new TaskDispatcher(catalog, client);
     dataPolicy = new CompactionPolicy(settings);
+    tinyTablePolicy = new CompactionPolicy(settings, 0, false);
     rejectedPolicy = new CompactionPolicy(settings, MAX_REJECTED_RECORD_BYTES, false);
     reservations = new FileReservations(monotonicMillis);
   }
@@ -200,13 +202,18 @@ final class CompactionPlanner implements AutoCloseable {
 
   private MergeCandidates planFileSet(
       TableSnapshot table, MergeCandidates.Key key, int slotCount, long nowMillis) {
-    CompactionPolicy policy = key.isRejected() ? rejectedPolicy : dataPolicy;
+    CompactionPolicy fullPolicy = key.isRejected() ? rejectedPolicy : dataPolicy;
     MergeCandidates files =
         fileSets.computeIfAbsent(
-            key, _ -> new MergeCandidates(policy::isCandidate, reservations, nowMillis));
+            key, _ -> new MergeCandidates(fullPolicy::isCandidate, reservations, nowMillis));
     if (files.getVersion() < 0 || (key.isRejected() && files.getVersion() != table.getVersion())) {
       files.reloadFiles(key.findFiles(table, TimeRange.ALL), table.getVersion(), nowMillis);
     }
+    boolean isTinyTable =
+        !key.isRejected()
+            && files.hasStayedWithin(
+                CompactionSettings.computeMinSplitBytes(settings.targetFileBytes()));
+    CompactionPolicy policy = isTinyTable ? tinyTablePolicy : fullPolicy;
     DailyLayout layout =
         DailyLayout.create(
             settings,

@@ -35,6 +35,7 @@ final class MergeCandidates {
   private boolean areJobsFailing;
   private long version = -1;
   private long lastArrivalMillis;
+  private boolean hasOutgrownOneFile;
 
   /** Identifies the data files or the rejected-record files of a table. */
   record Key(long tableId, boolean isRejected) {
@@ -68,6 +69,7 @@ final class MergeCandidates {
     List<DataFile> candidates = files.stream().filter(isCandidate).toList();
     entries.keySet().retainAll(candidates.stream().map(DataFile::path).collect(Collectors.toSet()));
     addFiles(candidates, nowMillis);
+    hasOutgrownOneFile |= candidates.size() < files.size();
     version = newVersion;
   }
 
@@ -89,6 +91,18 @@ final class MergeCandidates {
         lastArrivalMillis = nowMillis;
       }
     }
+  }
+
+  /**
+   * Returns whether all files together have had at most {@code maxBytes} at every call. A rewrite
+   * changes their size, so the current size alone could alternate between a split and a merge.
+   */
+  boolean hasStayedWithin(long maxBytes) {
+    hasOutgrownOneFile =
+        hasOutgrownOneFile
+            || entries.values().stream().mapToLong(entry -> entry.file.sizeBytes()).sum()
+                > maxBytes;
+    return !hasOutgrownOneFile;
   }
 
   long getIdleMillis(long nowMillis) {

@@ -14,6 +14,9 @@ import java.util.function.ToLongFunction;
  * layout that compaction would give it.
  */
 public final class MergePreview {
+  /** Compaction never reads a file of this level. */
+  public static final int FINAL_LEVEL = CompactionPolicy.DAILY_LEVEL;
+
   private final CompactionSettings settings;
   private final CompactionPolicy policy;
   private final int blobNodeCount;

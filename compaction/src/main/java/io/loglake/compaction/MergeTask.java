@@ -9,7 +9,6 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.format.EncodedFile;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,11 +39,6 @@ record MergeTask(
 
   /** The least target size of a deletion, which sets the sizes of its fetches and chunks. */
   private static final long MIN_DELETION_TARGET_BYTES = 8 << 20;
-
-  MergeTask {
-    // The request of an older planner has no timeBoundaries.
-    timeBoundaries = Objects.requireNonNullElse(timeBoundaries, List.of());
-  }
 
   /**
    * Returns a task that copies {@code file}, to the same blob nodes, without the rows at {@code

@@ -114,6 +114,16 @@ class DailyFilesTest {
   }
 
   @Test
+  void keepsTinyTableWithLateRowsInOneFile() {
+    for (int dayCount = 1; dayCount <= 4; dayCount++) {
+      harness.appendRows(3, MIDNIGHT_MILLIS - dayCount * DAY_MILLIS);
+      compactAndCountRewrites();
+    }
+
+    assertThat(harness.listFiles()).hasSize(1);
+  }
+
+  @Test
   void boundsFileCountOfSparseRowsBySize() {
     appendFiles(5, 1000, () -> drawPastTime(36_500));
     long sizeBytes = harness.listFiles().stream().mapToLong(DataFile::sizeBytes).sum();

@@ -10,6 +10,7 @@ import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.CommitResult;
+import io.loglake.compaction.MergePreview;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
@@ -95,7 +96,7 @@ final class OldFilesStep implements Callable<Integer> {
           entries.add(
               new DataFile(
                   catalog.allocateFilePath(state.getDefinition().tableId()),
-                  file.level(),
+                  MergePreview.FINAL_LEVEL,
                   file.rowCount(),
                   file.sizeBytes(),
                   file.footerBytes(),
