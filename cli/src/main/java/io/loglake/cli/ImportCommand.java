@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 /** {@code loglake import}. */
 @Command(
     name = "import",
-    description = "Load JSON, CSV or text files, plain or gzip, into a table, exactly once.")
+    description = "Load Parquet, JSON, CSV or text files into a table, exactly once.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class ImportCommand implements Callable<Integer> {
   private static final int REJECTIONS_EXIT_CODE = 3;
@@ -39,7 +39,7 @@ final class ImportCommand implements Callable<Integer> {
       names = "--format",
       paramLabel = "F",
       description =
-          "json, csv, or text (tab-separated, with backslash escapes). Default: json or csv, by file name and content.")
+          "parquet, json, csv, or text (tab-separated, with backslash escapes). Default: by file name and content.")
   private ImportOptions.@Nullable Format format;
 
   @Option(
@@ -91,7 +91,10 @@ final class ImportCommand implements Callable<Integer> {
       description = "A file is loaded once for each ID. Pass a new one to load it again.")
   private String importId = ImportOptions.DEFAULTS.importId();
 
-  @Parameters(arity = "1..*", paramLabel = "FILE", description = "Files to load.")
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Files to load, or directories of Parquet files.")
   private List<Path> files;
 
   @Override

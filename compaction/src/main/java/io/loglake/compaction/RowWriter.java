@@ -9,9 +9,7 @@ import io.loglake.catalog.CommitResult;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.storage.ObjectStore;
-import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.RowIds;
 import io.loglake.core.table.TableChange.Operation;
@@ -19,9 +17,12 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
+import io.loglake.format.InsertedFileStream;
 import io.loglake.format.RowInsertion;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -147,26 +148,54 @@ public final class RowWriter {
   private List<DataFile> storeInsertedRows(
       TableWrite write, RowIdSet deletedRowIds, Runnable cancellationCheck) {
     TableSchema schema = write.table().schema();
-    RowInsertion insertion =
+    List<DataFile> files = new ArrayList<>();
+    try (RowInsertion insertion =
         new RowInsertion(
             schema,
             services.store(),
             catalog::reserveId,
-            () ->
-                BucketPaths.addBuckets(
-                    catalog.allocateFilePath(write.table().tableId()), BucketRange.ALL));
-    for (Batch batch : write.insertedRows()) {
-      cancellationCheck.run();
-      Batch ids = RowIds.computeIds(schema, schema.columns(), batch);
-      int[] positions =
-          IntStream.range(0, batch.rowCount())
-              .filter(row -> !deletedRowIds.containsId(ids, row))
-              .toArray();
-      if (positions.length > 0) {
-        insertion.addRows(batch.gather(positions, positions.length));
+            () -> catalog.allocateFilePath(write.table().tableId()),
+            RowInsertion.Resources.COMMIT)) {
+      Consumer<Batch> inserter =
+          batch -> {
+            cancellationCheck.run();
+            int[] positions =
+                findKeptRows(RowIds.computeIds(schema, schema.columns(), batch), deletedRowIds);
+            insertion.addRows(batch.gather(positions, positions.length));
+          };
+      for (DataFile file : write.insertedFiles()) {
+        cancellationCheck.run();
+        if (hasDeletedRows(schema, file, deletedRowIds)) {
+          new InsertedFileStream(services.store(), List.of(file), schema.columns())
+              .forEachBatch(inserter);
+        } else {
+          files.add(file);
+        }
+      }
+      write.insertedRows().forEach(inserter);
+      files.addAll(insertion.finishFiles().dataFiles());
+    }
+    return files;
+  }
+
+  private boolean hasDeletedRows(TableSchema schema, DataFile file, RowIdSet deletedRowIds) {
+    if (deletedRowIds.findCandidateRanges(file).isEmpty()) {
+      return false;
+    }
+    BatchStream stream =
+        new InsertedFileStream(services.store(), List.of(file), RowIds.listColumns(schema));
+    for (Batch batch = stream.readBatch(); batch != null; batch = stream.readBatch()) {
+      if (findKeptRows(RowIds.computeIds(batch), deletedRowIds).length < batch.rowCount()) {
+        return true;
       }
     }
-    return insertion.finishFiles().dataFiles();
+    return false;
+  }
+
+  private static int[] findKeptRows(Batch ids, RowIdSet deletedRowIds) {
+    return IntStream.range(0, ids.rowCount())
+        .filter(row -> !deletedRowIds.containsId(ids, row))
+        .toArray();
   }
 
   /** The open snapshot keeps the input files from garbage collection. */

@@ -1,8 +1,12 @@
 package io.loglake.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ForwardingObjectStore;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
@@ -14,12 +18,17 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.LongVector;
+import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RowInsertionTest {
   private static final Column ID = new Column(10, "id", DataType.BIGINT, false);
@@ -31,6 +40,8 @@ class RowInsertionTest {
           List.of());
   private static final int ROWS_PER_ID = 1 << 23;
   private static final int BATCH_ROWS = 10_000;
+  private static final RowInsertion.Resources RESOURCES =
+      new RowInsertion.Resources(4 << 20, 3, Thread.ofPlatform().daemon().factory());
 
   private final ObjectStore store = new MemoryObjectStore();
 
@@ -38,7 +49,12 @@ class RowInsertionTest {
   void storesMoreRowsThanOneReservedIdCoversInBoundedMemory() {
     AtomicLong lastId = new AtomicLong();
     RowInsertion insertion =
-        new RowInsertion(SCHEMA, store, () -> lastId.addAndGet(5), () -> UUID.randomUUID() + "");
+        new RowInsertion(
+            SCHEMA,
+            store,
+            () -> lastId.addAndGet(5),
+            () -> UUID.randomUUID() + ".parquet",
+            RESOURCES);
     LongVector zeros = new LongVector(new long[BATCH_ROWS], null, BATCH_ROWS);
     long rowCount = 0;
 
@@ -47,7 +63,7 @@ class RowInsertionTest {
       insertion.addRows(
           new Batch(
               List.of(new LongVector(ids, null, BATCH_ROWS), zeros, zeros, zeros), BATCH_ROWS));
-      assertThat(insertion.getBufferedBytes()).isLessThan(RowInsertion.FILE_INPUT_BYTES);
+      assertThat(insertion.getBufferedBytes()).isLessThanOrEqualTo(RESOURCES.bufferBytes());
     }
     RowInsertion.Files files = insertion.finishFiles();
 
@@ -55,6 +71,55 @@ class RowInsertionTest {
     assertThat(files.dataFiles().stream().mapToLong(DataFile::rowCount).sum()).isEqualTo(rowCount);
     assertThat(files.dataFiles().stream().mapToLong(this::countRowsWithExpectedSource).sum())
         .isEqualTo(rowCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "1000, 8"})
+  void splitsShuffledRowsIntoFewFilesThatShareNoDay(int dayCount, int expectedFileCount) {
+    long dayMillis = Duration.ofDays(1).toMillis();
+    int rowCount = 90_000;
+    LongVector times =
+        new LongVector(
+            new Random(1).longs(rowCount, -dayMillis, (dayCount - 1) * dayMillis).toArray(),
+            null,
+            rowCount);
+    try (RowInsertion insertion =
+        new RowInsertion(SCHEMA, store, () -> 1, () -> UUID.randomUUID() + ".parquet", RESOURCES)) {
+      insertion.addRows(new Batch(List.of(times, times, times, times), rowCount));
+      List<DataFile> files = insertion.finishFiles().dataFiles();
+
+      assertThat(files).hasSize(expectedFileCount);
+      assertThat(files.stream().mapToLong(DataFile::rowCount).sum()).isEqualTo(rowCount);
+      for (int index = 1; index < files.size(); index++) {
+        assertThat(Math.floorDiv(files.get(index).times().minMillis(), dayMillis))
+            .isGreaterThan(Math.floorDiv(files.get(index - 1).times().maxMillis(), dayMillis));
+      }
+    }
+  }
+
+  @Test
+  void throwsIfOneOfManyUploadsFails() {
+    AtomicLong writeCount = new AtomicLong();
+    ObjectStore failingStore =
+        new ForwardingObjectStore(store) {
+          @Override
+          public CompletableFuture<Void> writeObject(String path, byte[] content) {
+            return writeCount.incrementAndGet() == 2
+                ? CompletableFuture.failedFuture(new LogLakeException(ErrorCode.DISK_FULL, "full"))
+                : store.writeObject(path, content);
+          }
+        };
+    LongVector zeros = new LongVector(new long[500_000], null, 500_000);
+    try (RowInsertion insertion =
+        new RowInsertion(
+            SCHEMA, failingStore, () -> 1, () -> UUID.randomUUID() + ".parquet", RESOURCES)) {
+      assertThatThrownBy(
+              () -> {
+                insertion.addRows(new Batch(List.of(zeros, zeros, zeros, zeros), zeros.size()));
+                insertion.finishFiles();
+              })
+          .hasMessage("full");
+    }
   }
 
   private long countRowsWithExpectedSource(DataFile file) {

@@ -13,8 +13,8 @@ import io.loglake.ingest.json.RecordConverter;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** A file whose records were counted and checked with the writers' own converter. */
-final class CheckedFile {
+/** A text file whose records were counted and checked with the writers' own converter. */
+final class CheckedFile implements ImportFile {
   private static final HashFunction LINE_NUMBER_HASH = Hashing.murmur3_128();
 
   private final InputFile input;
@@ -54,11 +54,27 @@ final class CheckedFile {
     return file;
   }
 
-  InputFile getInput() {
+  @Override
+  public InputFile getInput() {
     return input;
   }
 
-  int getRecordCount() {
+  @Override
+  public void loadRecords(TableDefinition table, Sink sink) {
+    AtomicInteger nextIndex = new AtomicInteger();
+    input.readRecords(
+        table,
+        (record, _) -> {
+          ImportPart part = sink.openPart();
+          if (sink.acceptRecord(nextIndex.getAndIncrement())) {
+            part.addRecord(record);
+          }
+        },
+        _ -> {});
+  }
+
+  @Override
+  public int getRecordCount() {
     return recordCount;
   }
 
@@ -104,7 +120,8 @@ final class CheckedFile {
     return hasher;
   }
 
-  boolean isRejected(int recordIndex) {
+  @Override
+  public boolean isRejected(int recordIndex) {
     return rejectedIndexes.get(recordIndex);
   }
 
@@ -112,9 +129,11 @@ final class CheckedFile {
     for (int row = 0; row < rejected.rowCount(); row++) {
       rejectedIndexes.set((int) getNumber(rejected, Column.SOURCE_PARTITION, row));
       reporter.reportRejection(
-          input.getName(),
-          getNumber(rejected, Column.SOURCE_OFFSET, row),
-          ((BytesVector) rejected.getColumn(0)).getString(row));
+          "%s: line %d is rejected: %s"
+              .formatted(
+                  input.getName(),
+                  getNumber(rejected, Column.SOURCE_OFFSET, row),
+                  ((BytesVector) rejected.getColumn(0)).getString(row)));
     }
   }
 

@@ -9,6 +9,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.format.RowInsertion;
 import io.loglake.ingest.CheckpointWriter;
 import io.loglake.ingest.SourceTopics;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.util.Comparator;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 
 /**
@@ -29,6 +31,16 @@ import java.util.function.Consumer;
  * It reads every file before it commits anything, so a file that cannot be read imports nothing.
  */
 public final class FileImporter {
+  static final ThreadFactory THREAD_FACTORY =
+      Thread.ofPlatform().daemon().name("import-", 0).factory();
+
+  /** The other half of the heap is for the pages of the input and for garbage. */
+  static final RowInsertion.Resources RESOURCES =
+      RowInsertion.Resources.createWithin(
+          Runtime.getRuntime().maxMemory() / 2,
+          Runtime.getRuntime().availableProcessors(),
+          THREAD_FACTORY);
+
   private static final Duration PART_DURATION = Duration.ofSeconds(5);
   private static final Duration MAX_STALL = Duration.ofMinutes(5);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -78,7 +90,18 @@ public final class FileImporter {
     try {
       List<InputFile> inputs = new ArrayList<>();
       for (Path path : paths) {
-        inputs.add(new InputFile(path.toString(), makeRereadable(path, temporaryFiles), options));
+        if (Files.isDirectory(path)
+            && (options.format() == null || options.format() == ImportOptions.Format.PARQUET)) {
+          for (Path file : InputDirectory.listFiles(path, reporter)) {
+            inputs.add(
+                new InputFile(
+                    file.toString(),
+                    makeRereadable(file, temporaryFiles),
+                    options.withFormat(ImportOptions.Format.PARQUET)));
+          }
+        } else {
+          inputs.add(new InputFile(path.toString(), makeRereadable(path, temporaryFiles), options));
+        }
       }
       return importWithRetries(table, inputs, options.importId());
     } finally {
@@ -108,7 +131,7 @@ public final class FileImporter {
       TableDefinition initialTable, List<InputFile> inputs, String importId)
       throws InterruptedException {
     TableDefinition table = initialTable;
-    List<CheckedFile> files = checkFiles(table, inputs);
+    List<ImportFile> files = checkFiles(table, inputs);
     SavedRowCounter savedRows = new SavedRowCounter(reporter);
     Duration partDuration = maxPartDuration;
     long stallCommitCount = -1;
@@ -150,30 +173,44 @@ public final class FileImporter {
         cause);
   }
 
-  /** A file is compared exactly only with the shorter files that precede it in the result. */
-  private List<CheckedFile> checkFiles(TableDefinition table, List<InputFile> inputs) {
-    return inputs.stream()
-        .map(input -> CheckedFile.checkFile(input, table, reporter))
-        .sorted(Comparator.comparingInt(CheckedFile::getRecordCount))
-        .toList();
+  /** A text file is compared exactly only with the shorter files that precede it in the result. */
+  private List<ImportFile> checkFiles(TableDefinition table, List<InputFile> inputs) {
+    List<InputFile> parquetInputs = new ArrayList<>();
+    List<ImportFile> files = new ArrayList<>();
+    for (InputFile input : inputs) {
+      if (input.isParquet()) {
+        parquetInputs.add(input);
+      } else {
+        files.add(CheckedFile.checkFile(input, table, reporter));
+      }
+    }
+    files.sort(Comparator.comparingInt(ImportFile::getRecordCount));
+    // These keep their order, which for a directory is usually that of their days.
+    files.addAll(
+        ParquetImportFile.checkFiles(parquetInputs, table, reporter, RESOURCES.parallelism()));
+    return files;
   }
 
   private Result loadFiles(
-      List<CheckedFile> files,
+      List<ImportFile> files,
       ImportHistory history,
       Duration partDuration,
       SavedRowCounter savedRows) {
-    ListMultimap<String, CheckedFile> filesByKey = LinkedListMultimap.create();
-    for (CheckedFile file : files) {
-      List<ImportHistory.Entry> entries = history.registerFile(file, reporter);
+    ListMultimap<String, ImportFile> filesByKey = LinkedListMultimap.create();
+    long remainingCount = 0;
+    for (ImportFile file : files) {
+      List<ImportHistory.Entry> entries = registerFile(file, history);
       for (ImportHistory.Entry entry : entries) {
-        migration.migrateState(history.getTable(), file, entry);
+
         if (filesByKey.containsKey(entry.key())) {
           reporter.reportOnce(
               "%s: repeats the content of %s, which is loaded once"
                   .formatted(
                       file.getInput().getName(),
                       filesByKey.get(entry.key()).getFirst().getInput().getName()));
+        } else {
+          remainingCount +=
+              entry.state().content().recordCount() - entry.state().committed().nextIndex();
         }
         filesByKey.put(entry.key(), file);
       }
@@ -181,28 +218,45 @@ public final class FileImporter {
         reportEarlierImports(file, entries.stream().map(ImportHistory.Entry::state).toList());
       }
     }
-    ImportAttempt attempt =
+    savedRows.setRemainingCount(remainingCount);
+    long rejectedCount = 0;
+    try (ImportAttempt attempt =
         new ImportAttempt(
             catalog,
             store,
             history.getTable().getDefinition(),
             history::requireCurrentStates,
             partDuration,
-            savedRows);
-    long rejectedCount = 0;
-    for (String key : filesByKey.keySet()) {
-      List<CheckedFile> copies = filesByKey.get(key);
-      rejectedCount +=
-          (long) copies.size() * attempt.loadRecords(copies.getFirst(), history.readEntry(key));
+            savedRows)) {
+      for (String key : filesByKey.keySet()) {
+        List<ImportFile> copies = filesByKey.get(key);
+        ImportHistory.Entry entry =
+            copies.getFirst() instanceof ParquetImportFile file
+                ? history.readParquetEntry(file)
+                : history.readEntry(key);
+        rejectedCount += (long) copies.size() * attempt.loadRecords(copies.getFirst(), entry);
+      }
+      attempt.commitPart();
     }
-    attempt.commitPart();
-    long rowCount = files.stream().mapToLong(CheckedFile::getRecordCount).sum() - rejectedCount;
+    long rowCount = files.stream().mapToLong(ImportFile::getRecordCount).sum() - rejectedCount;
     // A row is committed twice if a restore of an older backup removed it in between.
     long savedCount = Math.min(savedRows.getRowCount(), rowCount);
     return new Result(savedCount, rejectedCount, rowCount - savedCount);
   }
 
-  private void reportEarlierImports(CheckedFile file, List<ImportState> states) {
+  /** Returns the states that cover the records of {@code file}. */
+  private List<ImportHistory.Entry> registerFile(ImportFile file, ImportHistory history) {
+    return switch (file) {
+      case ParquetImportFile parquet -> List.of(history.readParquetEntry(parquet));
+      case CheckedFile text -> {
+        List<ImportHistory.Entry> entries = history.registerFile(text, reporter);
+        entries.forEach(entry -> migration.migrateState(history.getTable(), text, entry));
+        yield entries;
+      }
+    };
+  }
+
+  private void reportEarlierImports(ImportFile file, List<ImportState> states) {
     String name = file.getInput().getName();
     long committedCount =
         states.stream()

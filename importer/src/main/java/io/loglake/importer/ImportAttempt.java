@@ -8,12 +8,13 @@ import io.loglake.importer.ImportState.Progress;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the records that {@link ImportState}s lack, as a sequence of {@link ImportPart}s. After any
  * exception, a new attempt must read the states again.
  */
-final class ImportAttempt {
+final class ImportAttempt implements AutoCloseable {
   private final Catalog catalog;
   private final ObjectStore store;
   private final TableDefinition table;
@@ -35,14 +36,14 @@ final class ImportAttempt {
     this.precondition = precondition;
     this.partDuration = partDuration;
     this.savedRows = savedRows;
-    part = new ImportPart(catalog, store, table);
+    part = new ImportPart(catalog, store, table, FileImporter.RESOURCES);
   }
 
   /**
    * Returns the number of rejected records of {@code entry}. The last records are committed by the
    * next {@link #commitPart}.
    */
-  int loadRecords(CheckedFile file, ImportHistory.Entry entry) {
+  int loadRecords(ImportFile file, ImportHistory.Entry entry) {
     savedRows.confirmCommit(entry.state().committed().commitId());
     return entry.state().hasRecordsToLoad(file)
         ? new StateLoader(file, entry).loadRecords()
@@ -54,22 +55,28 @@ final class ImportAttempt {
     savedRows.expectCommit(part.getCommitId(), part.countRows());
     part.commitRecords(precondition);
     savedRows.confirmCommit(part.getCommitId());
-    part = new ImportPart(catalog, store, table);
+    part.close();
+    part = new ImportPart(catalog, store, table, FileImporter.RESOURCES);
+  }
+
+  @Override
+  public void close() {
+    part.close();
   }
 
   /** One pass over a file, and the progress of one of its states. */
-  private final class StateLoader {
-    private final CheckedFile file;
+  private final class StateLoader implements ImportFile.Sink {
+    private final ImportFile file;
     private final String key;
     private final ImportState.Content content;
     private final BitSet rejectedIndexes;
-    private String expectedValue;
+    private @Nullable String expectedValue;
     private int nextIndex;
     private int rejectedCount;
-    private int readCount;
+
     private boolean hasNewProgress;
 
-    StateLoader(CheckedFile file, ImportHistory.Entry entry) {
+    StateLoader(ImportFile file, ImportHistory.Entry entry) {
       this.file = file;
       key = entry.key();
       expectedValue = entry.value();
@@ -81,17 +88,7 @@ final class ImportAttempt {
     }
 
     int loadRecords() {
-      file.getInput()
-          .readRecords(
-              table,
-              (record, _) -> {
-                if (part.isFull(partDuration)) {
-                  addProgress();
-                  commitPart();
-                }
-                addRecordIfMissing(record, readCount++);
-              },
-              _ -> {});
+      file.loadRecords(table, this);
       file.getInput().requireUnchanged();
       if (nextIndex < content.recordCount()) {
         throw file.getInput().createError("it was truncated during the import");
@@ -100,7 +97,22 @@ final class ImportAttempt {
       return rejectedCount;
     }
 
-    private void addRecordIfMissing(byte[] record, int index) {
+    @Override
+    public boolean mayAcceptRecords(int startIndex, int endIndex) {
+      return endIndex > nextIndex || !rejectedIndexes.get(startIndex, endIndex).isEmpty();
+    }
+
+    @Override
+    public ImportPart openPart() {
+      if (part.isFull(partDuration)) {
+        addProgress();
+        commitPart();
+      }
+      return part;
+    }
+
+    @Override
+    public boolean acceptRecord(int index) {
       boolean isRejected = file.isRejected(index);
       if (index == nextIndex && index < content.recordCount()) {
         nextIndex++;
@@ -108,11 +120,11 @@ final class ImportAttempt {
       } else if (rejectedIndexes.get(index) && !isRejected) {
         rejectedCount--;
       } else {
-        return;
+        return false;
       }
       rejectedIndexes.set(index, isRejected);
       hasNewProgress = true;
-      part.addRecord(record);
+      return true;
     }
 
     private void addProgress() {

@@ -17,6 +17,7 @@ import java.util.ConcurrentModificationException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,10 @@ final class ImportHistory {
    */
   record Registration(String key, ImportState state) {}
 
-  /** A catalog property and the state that its {@code value} encodes. */
-  record Entry(String key, long version, String value, ImportState state) {
+  /**
+   * A catalog property and the state that its {@code value} encodes, which is null if it is absent.
+   */
+  record Entry(String key, long version, @Nullable String value, ImportState state) {
     Entry(String key, Catalog.Property property) {
       this(
           key,
@@ -273,13 +276,25 @@ final class ImportHistory {
 
   /** Reads a state that is at least as new as every acknowledged change. */
   Entry readEntry(String key) {
+    return findEntry(key).orElseThrow(() -> createDroppedTableError(table));
+  }
+
+  private Optional<Entry> findEntry(String key) {
     synchronizeCatalog();
     Catalog.Property property = catalog.getProperties(key).get(key);
     requireSamePrefix(TableProperties.getImportPrefix(catalog, table.tableId()));
-    if (property == null) {
-      throw createDroppedTableError(table);
-    }
-    return new Entry(key, property);
+    return Optional.ofNullable(property).map(found -> new Entry(key, found));
+  }
+
+  /**
+   * As {@link #readEntry(String)}. A Parquet file is no prefix of another, so it needs no
+   * registration: its first commit creates its property.
+   */
+  Entry readParquetEntry(ParquetImportFile file) {
+    String key = keyPrefix + file.getDigest();
+    return findEntry(key)
+        .orElseGet(
+            () -> new Entry(key, 0, null, ImportState.createInitial(file.describeContent())));
   }
 
   private static LogLakeException createDroppedTableError(TableDefinition table) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to read imported files.
  *
- * @param format null selects JSON or CSV by file name, then by the first character
+ * @param format null selects Parquet by content, and JSON or CSV by file name, then by the first
+ *     character
  * @param charset the encoding of files without a byte order mark
  * @param nullText an unquoted cell that means NULL, besides the format's own spelling
  * @param decimalMark null selects the point, and refuses numbers that have two readings
@@ -45,6 +46,19 @@ public record ImportOptions(
     }
   }
 
+  ImportOptions withFormat(Format newFormat) {
+    return new ImportOptions(
+        newFormat,
+        charset,
+        nullText,
+        decimalMark,
+        dateOrder,
+        columnNames,
+        separator,
+        quoting,
+        importId);
+  }
+
   /** Whether double quotes enclose cells, as in RFC 4180, or are text. */
   public enum Quoting {
     CSV,
@@ -67,6 +81,7 @@ public record ImportOptions(
   public enum Format {
     JSON,
     CSV,
-    TEXT
+    TEXT,
+    PARQUET
   }
 }

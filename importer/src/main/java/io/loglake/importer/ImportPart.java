@@ -1,30 +1,37 @@
 package io.loglake.importer;
 
+import com.google.common.collect.Lists;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.DefinitionBatch;
-import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.storage.ObjectStore;
-import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.Vectors;
 import io.loglake.format.RowInsertion;
 import io.loglake.ingest.VersionedProperty;
 import io.loglake.ingest.json.RecordConverter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One atomic commit: records of one or more files, and the {@link ImportState}s that count them.
  */
-final class ImportPart {
+final class ImportPart implements AutoCloseable {
   /** A longer record is rejected, and only this much of it is stored. */
   private static final int MAX_PAYLOAD_BYTES = 16 << 20;
+
+  private static final int REJECTED_BATCH_BYTES = 1 << 20;
 
   /** Bounds the size of the catalog command. */
   private static final int MAX_STATE_COUNT = 64;
@@ -35,14 +42,17 @@ final class ImportPart {
   private final RowInsertion insertion;
   private final String commitId = UUID.randomUUID().toString();
   private final List<StateChange> stateChanges = new ArrayList<>();
+  private final List<List<Object>> rejectedRows = new ArrayList<>();
+  private long rejectedBytes;
   private boolean hasRecords;
   private long startNanos;
   private long arrivalMillis;
   private long rowCount;
 
-  private record StateChange(String key, String expectedValue, String value) {}
+  private record StateChange(String key, @Nullable String expectedValue, String value) {}
 
-  ImportPart(Catalog catalog, ObjectStore store, TableDefinition table) {
+  ImportPart(
+      Catalog catalog, ObjectStore store, TableDefinition table, RowInsertion.Resources resources) {
     this.catalog = catalog;
     this.table = table;
     converter = new RecordConverter(table);
@@ -51,8 +61,8 @@ final class ImportPart {
             table.schema(),
             store,
             catalog::reserveId,
-            () ->
-                BucketPaths.addBuckets(catalog.allocateFilePath(table.tableId()), BucketRange.ALL));
+            () -> catalog.allocateFilePath(table.tableId()),
+            resources);
   }
 
   /** Returns whether every record becomes the same row under both definitions. */
@@ -71,12 +81,34 @@ final class ImportPart {
         || (hasRecords && System.nanoTime() - startNanos >= maxDuration.toNanos());
   }
 
-  void addRecord(byte[] record) {
+  private void recordStart() {
     if (!hasRecords) {
       hasRecords = true;
       startNanos = System.nanoTime();
       arrivalMillis = System.currentTimeMillis();
     }
+  }
+
+  /** Adds valid rows with every column of the table. */
+  void addRows(Batch rows) {
+    recordStart();
+    rowCount += rows.rowCount();
+    insertion.addRows(rows);
+  }
+
+  void addRejectedRecord(String reason, byte[] payload) {
+    recordStart();
+    byte[] storedPayload = Arrays.copyOf(payload, Math.min(payload.length, MAX_PAYLOAD_BYTES));
+    rejectedRows.add(List.of(reason, storedPayload, 0L, 0L, arrivalMillis));
+    rejectedBytes += reason.length() + storedPayload.length;
+    if (rejectedBytes >= REJECTED_BATCH_BYTES) {
+      insertConvertedRecords();
+    }
+  }
+
+  /** Adds a JSON record, as a row or as a rejected record. */
+  void addRecord(byte[] record) {
+    recordStart();
     converter.addRecord(record, 0, Math.min(record.length, MAX_PAYLOAD_BYTES), 0, 0, arrivalMillis);
     if (converter.isFull()) {
       insertConvertedRecords();
@@ -84,7 +116,7 @@ final class ImportPart {
   }
 
   /** Returns the value that the property {@code key} has after the commit. */
-  String setState(String key, String expectedValue, ImportState state) {
+  String setState(String key, @Nullable String expectedValue, ImportState state) {
     stateChanges.add(new StateChange(key, expectedValue, VersionedProperty.encode(state)));
     return stateChanges.getLast().value();
   }
@@ -112,7 +144,9 @@ final class ImportPart {
             throw new ConcurrentModificationException("The table was altered or dropped");
           }
           for (StateChange change : stateChanges) {
-            if (!batch.findProperty(change.key()).equals(Optional.of(change.expectedValue()))) {
+            if (!batch
+                .findProperty(change.key())
+                .equals(Optional.ofNullable(change.expectedValue()))) {
               throw new ConcurrentModificationException(
                   "Another import of the same file has committed");
             }
@@ -138,5 +172,15 @@ final class ImportPart {
     rowCount += batches.rows().rowCount();
     insertion.addRows(batches.rows());
     insertion.addRejectedRows(batches.rejectedRows());
+    insertion.addRejectedRows(
+        Vectors.createBatch(
+            Lists.transform(TableSchema.REJECTED_RECORDS.columns(), Column::type), rejectedRows));
+    rejectedRows.clear();
+    rejectedBytes = 0;
+  }
+
+  @Override
+  public void close() {
+    insertion.close();
   }
 }

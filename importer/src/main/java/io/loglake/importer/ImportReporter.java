@@ -6,9 +6,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Passes on an import's messages, and limits those about progress and rejections. */
+/** Passes on an import's messages, and limits those about progress and rejections. Thread-safe. */
 final class ImportReporter {
-  private static final int MAX_REPORTED_REJECTIONS = 10;
+  static final int MAX_REPORTED_REJECTIONS = 10;
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
 
   private final Consumer<String> messageConsumer;
@@ -21,23 +21,23 @@ final class ImportReporter {
   }
 
   /** Omits a message that an earlier attempt has reported. */
-  void reportOnce(String message) {
+  synchronized void reportOnce(String message) {
     if (reportedMessages.add(message)) {
       messageConsumer.accept(message);
     }
   }
 
-  void reportMessage(String message) {
+  synchronized void reportMessage(String message) {
     messageConsumer.accept(message);
   }
 
-  void reportRejection(String fileName, long lineNumber, String reason) {
+  synchronized void reportRejection(String message) {
     if (rejectionCount++ < MAX_REPORTED_REJECTIONS) {
-      reportMessage("%s: line %d is rejected: %s".formatted(fileName, lineNumber, reason));
+      reportMessage(message);
     }
   }
 
-  void reportProgress(Supplier<String> message) {
+  synchronized void reportProgress(Supplier<String> message) {
     if (System.nanoTime() - nextProgressNanos >= 0) {
       nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
       reportMessage(message.get());

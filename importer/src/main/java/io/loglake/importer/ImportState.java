@@ -14,7 +14,7 @@ record ImportState(Content content, Progress committed) {
    * @param startIndex the records before it belong to the import of a prefix of these bytes
    * @param lineNumberHash {@link CheckedFile#hashLineNumbers} of {@code recordCount}
    * @param prefixHashes {@link RecordPrefixHasher#getPrefixHashes} from {@code startIndex}; null if
-   *     an earlier version stored the state
+   *     an earlier version stored the state, and for a Parquet file
    * @param firstOutline of the record at {@code startIndex}; null likewise
    */
   record Content(
@@ -84,7 +84,7 @@ record ImportState(Content content, Progress committed) {
   }
 
   /** Returns whether a record is uncommitted, or was rejected and is valid in {@code file}. */
-  boolean hasRecordsToLoad(CheckedFile file) {
+  boolean hasRecordsToLoad(ImportFile file) {
     return committed.nextIndex() < content.recordCount()
         || !committed.decodeRejectedIndexes().stream().allMatch(file::isRejected);
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParseException;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.importer.parquet.ParquetFile;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.EOFException;
@@ -35,7 +36,7 @@ import org.apache.commons.csv.CSVException;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
-/** A JSON, CSV or text file, plain or gzip, as a sequence of JSON records. */
+/** A file to import. It reads JSON, CSV or text, plain or gzip, as a sequence of JSON records. */
 final class InputFile {
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -48,7 +49,7 @@ final class InputFile {
       Map.of(
           "a zip archive or an Excel workbook", "PK(\\x03\\x04|\\x05\\x06)",
           "bzip2 data", "BZh[1-9](1AY&SY|\\x17)",
-          "a Parquet file", "PAR1\\x15",
+          "a Parquet file, which needs --format parquet and no gzip", "PAR1\\x15",
           "xz data", "\\xfd7zXZ",
           "zstd data", "\\x28\\xb5\\x2f\\xfd",
           "LZ4 data", "\\x04\\x22\\x4d\\x18",
@@ -75,6 +76,20 @@ final class InputFile {
 
   String getName() {
     return name;
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  boolean isParquet() {
+    try {
+      return options.format() == null
+          ? name.endsWith(".parquet") || ParquetFile.hasSignature(path)
+          : options.format() == ImportOptions.Format.PARQUET;
+    } catch (IOException exception) {
+      throw createReadError(exception);
+    }
   }
 
   /** Passes each record and its line number to {@code consumer}. */

@@ -178,7 +178,7 @@ final class KafkaImportMigration {
 
   private static @Nullable State decodeState(ImportHistory.Entry entry) {
     return entry.state().committed().commitId() == null
-        ? VersionedProperty.decode(entry.value(), State.class)
+        ? VersionedProperty.decode(Objects.requireNonNull(entry.value()), State.class)
         : null;
   }
 

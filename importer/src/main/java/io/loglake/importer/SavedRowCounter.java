@@ -10,9 +10,15 @@ final class SavedRowCounter {
   private final Map<String, Long> rowCountsByUnconfirmedCommitId = new HashMap<>();
   private long rowCount;
   private long commitCount;
+  private long expectedRowCount;
 
   SavedRowCounter(ImportReporter reporter) {
     this.reporter = reporter;
+  }
+
+  /** Sets the number of records that no import has committed yet. */
+  void setRemainingCount(long recordCount) {
+    expectedRowCount = rowCount + recordCount;
   }
 
   void expectCommit(String commitId, long commitRowCount) {
@@ -25,7 +31,10 @@ final class SavedRowCounter {
       rowCount += commitRowCount;
       commitCount++;
       if (commitRowCount > 0) {
-        reporter.reportProgress(() -> "Committed %,d records".formatted(rowCount));
+        reporter.reportProgress(
+            () ->
+                "Committed %,d records (%d%%)"
+                    .formatted(rowCount, 100 * rowCount / Math.max(rowCount, expectedRowCount)));
       }
     }
   }

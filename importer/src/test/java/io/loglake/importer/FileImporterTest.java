@@ -19,7 +19,6 @@ import io.loglake.core.type.DataType;
 import io.loglake.importer.FileImporter.Result;
 import io.loglake.ingest.TableProperties;
 import io.loglake.writer.TestCluster;
-import java.lang.reflect.InvocationTargetException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -526,28 +525,7 @@ class FileImporterTest {
    * write creates the state, and each later one commits a record.
    */
   private static Catalog interceptWrites(int eventNumber, Executable action) {
-    AtomicInteger eventCount = new AtomicInteger();
-    return Reflection.newProxy(
-        Catalog.class,
-        (_, method, arguments) -> {
-          boolean isWrite =
-              method.getName().equals("changeDefinitions")
-                  || (method.getName().equals("compareAndSetProperty")
-                      && arguments[0].toString().contains("/import/"));
-          if (isWrite && eventCount.incrementAndGet() == eventNumber) {
-            action.execute();
-          }
-          Object result;
-          try {
-            result = method.invoke(cluster.catalog, arguments);
-          } catch (InvocationTargetException exception) {
-            throw exception.getCause();
-          }
-          if (isWrite && eventCount.incrementAndGet() == eventNumber) {
-            action.execute();
-          }
-          return result;
-        });
+    return InterceptedImports.interceptWrites(cluster.catalog, eventNumber, action);
   }
 
   private static ImportOptions createOptions(boolean hasDecimalComma, String importId) {

@@ -147,6 +147,7 @@ class ArchitectureTest {
       org.apache.calcite:   sql
       org.apache.ratis:     catalog.raft
       org.apache.iceberg:   iceberg
+      org.apache.parquet:   format iceberg importer.parquet
       org.apache.kafka:     ingest kafka writer importer server bench cli
       kafka:                kafka
       scala:                kafka

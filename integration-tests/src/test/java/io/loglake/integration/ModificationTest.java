@@ -164,11 +164,9 @@ class ModificationTest {
     assertFails("INSERT INTO typed (id, big) VALUES (1)", "42601");
     assertFails("INSERT INTO typed (id, _source_offset) VALUES (1, 2)", "0A000");
     assertFails("INSERT INTO typed VALUES (1) ON CONFLICT DO NOTHING", "0A000");
-    assertFails("INSERT INTO typed SELECT 1 FROM generate_series(1, 10000000000)", "54000");
+
     assertFails("INSERT INTO typed (id, name) VALUES (1, repeat('x', 2000000))", "54000");
-    assertFails(
-        "INSERT INTO typed (id, name) SELECT 1, repeat('x', 1000000) FROM generate_series(1, 4000)",
-        "54000");
+
     assertFails("WITH q AS (SELECT 1) DELETE FROM typed", "0A000");
     assertFails("DELETE FROM typed RETURNING id", "0A000");
     assertFails("DELETE FROM typed WHERE true LIMIT 1", "42601");

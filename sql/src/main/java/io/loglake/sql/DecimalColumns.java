@@ -121,7 +121,7 @@ final class DecimalColumns {
   }
 
   /** Returns the DECIMAL with the largest scale that a NUMERIC column has in {@code rows}. */
-  static DataType findDecimalType(String name, List<Batch> rows, int columnIndex) {
+  static DataType findDecimalType(String name, Iterable<Batch> rows, int columnIndex) {
     int scale = -1;
     int integerDigitCount = 0;
     for (Batch batch : rows) {

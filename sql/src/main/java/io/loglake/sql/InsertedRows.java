@@ -5,12 +5,10 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.vector.Batch;
-import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
-import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.LongVector;
-import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.Vectors;
+import io.loglake.format.RowTextLimit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -19,8 +17,6 @@ import java.util.stream.IntStream;
 
 /** Gives the rows of one statement all columns of their table, as a {@code TableWrite} needs. */
 final class InsertedRows {
-  /** The limit of a record, on which the sizes of pages and cache segments rely. */
-  private static final int MAX_ROW_TEXT_BYTES = 1 << 20;
 
   private final TableDefinition table;
   private final List<Column> targets;
@@ -38,12 +34,10 @@ final class InsertedRows {
 
   /** {@code values} has the target columns. Throws if a row violates NOT NULL. */
   Batch expandRows(Batch values) {
-    for (int row = 0; row < values.rowCount(); row++) {
-      long textBytes = measureTextBytes(values, row);
-      if (textBytes > MAX_ROW_TEXT_BYTES) {
+    for (long textBytes : RowTextLimit.measureRows(values)) {
+      if (textBytes > RowTextLimit.MAX_TEXT_BYTES) {
         throw new LogLakeException(
-            ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-            "a row can have at most 1 MiB of text: textBytes=" + textBytes);
+            ErrorCode.PROGRAM_LIMIT_EXCEEDED, RowTextLimit.describeViolation(textBytes));
       }
     }
     List<ColumnVector> vectors = new ArrayList<>();
@@ -61,35 +55,6 @@ final class InsertedRows {
     }
     rowCount += values.rowCount();
     return new Batch(vectors, values.rowCount());
-  }
-
-  /**
-   * Returns the size of the text of a row, which a dictionary can make far larger than its batch.
-   */
-  static long measureTextBytes(Batch batch, int row) {
-    long bytes = 0;
-    for (ColumnVector vector : batch.columns()) {
-      bytes += measureTextBytes(vector, row);
-    }
-    return bytes;
-  }
-
-  private static long measureTextBytes(ColumnVector vector, int position) {
-    return vector.isNull(position)
-        ? 0
-        : switch (vector) {
-          case BytesVector text -> text.getLength(position);
-          case DictionaryVector encoded ->
-              encoded.dictionary().getLength(encoded.codes()[position]);
-          case MapVector maps ->
-              IntStream.range(maps.offsets()[position], maps.offsets()[position + 1])
-                  .mapToLong(
-                      entry ->
-                          measureTextBytes(maps.keys(), entry)
-                              + measureTextBytes(maps.values(), entry))
-                  .sum();
-          default -> 0;
-        };
   }
 
   private ColumnVector createDefaults(Column column, int count) {

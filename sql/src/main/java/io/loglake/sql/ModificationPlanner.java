@@ -1,8 +1,11 @@
 package io.loglake.sql;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.TableDefinitions;
+import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
@@ -12,7 +15,6 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
-import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.sql.binder.Binder;
@@ -23,6 +25,8 @@ import io.loglake.sql.plan.PlanBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -53,6 +57,7 @@ final class ModificationPlanner {
   static String getStatementName(Command.Modification command) {
     return switch (command) {
       case Command.Insert _ -> "INSERT";
+      case Command.CopyFrom _ -> "COPY FROM";
       case Command.Delete _, Command.DeleteRejectedRecords _ -> "DELETE";
       case Command.Truncate _ -> "TRUNCATE TABLE";
       case Command.CreateTableAs _ -> "CREATE TABLE AS";
@@ -62,11 +67,14 @@ final class ModificationPlanner {
   /**
    * Returns a function that runs the statement's query. That of CREATE TABLE AS also adds the table
    * to the transaction.
+   *
+   * @param copySource the data of COPY FROM
    */
-  Function<PlanRunner, Outcome> planCommand(Command.Modification command) {
+  Function<PlanRunner, Outcome> planCommand(Command.Modification command, CopySource copySource) {
 
     return switch (command) {
       case Command.Insert insert -> planInsert(insert);
+      case Command.CopyFrom copy -> planCopy(copy, copySource);
       case Command.Delete delete -> planDelete(delete);
       case Command.DeleteRejectedRecords delete -> planRejectedRecordDelete(delete.selection());
       case Command.CreateTableAs create -> planCreateTable(create);
@@ -88,27 +96,75 @@ final class ModificationPlanner {
 
   private Function<PlanRunner, Outcome> planInsert(Command.Insert insert) {
     TableDefinition table = getTable(insert.tableName(), Command.WritePrivilege.INSERT);
-    List<String> names = insert.columnNames();
-    if (Set.copyOf(names).size() < names.size()) {
-      throw new LogLakeException(
-          ErrorCode.DUPLICATE_COLUMN, "INSERT names a column more than once: columns=" + names);
-    }
-    List<Column> targets =
-        names.isEmpty()
-            ? listDeclaredColumns(table)
-            : names.stream().map(name -> TableDefinitions.getDeclaredColumn(table, name)).toList();
+    List<Column> targets = listTargets(table, insert.columnNames(), "INSERT");
     List<Column> boundTargets = DecimalColumns.listBoundTargets(table, targets);
     BoundQuery query =
-        new InsertBinder(binder, boundTargets, !names.isEmpty()).bindSource(insert.query().tree());
+        new InsertBinder(binder, boundTargets, !insert.columnNames().isEmpty())
+            .bindSource(insert.query().tree());
     return runner -> {
-      InsertedRows expander = createExpander(table, targets.subList(0, query.columns().size()));
       UnaryOperator<Batch> converter = ResultTables.createConverter(query, targets);
-      List<Batch> rows =
-          readRows(runner, query, batch -> expander.expandRows(converter.apply(batch)), false);
-      return new Outcome(
-          "INSERT 0 " + WriteSize.countRows(rows),
-          List.of(new TableWrite(table, false, rows, List.of())));
+      return insertRows(
+          "INSERT 0 ",
+          table,
+          targets.subList(0, query.columns().size()),
+          sink -> runQuery(runner, query, batch -> sink.accept(converter.apply(batch))));
     };
+  }
+
+  private Function<PlanRunner, Outcome> planCopy(Command.CopyFrom copy, CopySource source) {
+    TableDefinition table = getTable(copy.tableName(), Command.WritePrivilege.INSERT);
+    List<Column> targets = listTargets(table, copy.columnNames(), "COPY");
+    List<Column> fields =
+        targets.stream()
+            .map(
+                column ->
+                    new Column(
+                        column.fieldId(),
+                        column.name(),
+                        column.type().widenToMicros(),
+                        column.nullable()))
+            .toList();
+    return runner -> {
+      var target =
+          new CopySource.Target(
+              table.name(),
+              fields,
+              TableOptions.parse(table).roundsDecimals(),
+              changes.getWriteMemory().planInsertion().parallelism());
+      UnaryOperator<Batch> converter =
+          ResultTables.createConverter(Lists.transform(fields, Column::type), targets);
+      return insertRows(
+          "COPY ",
+          table,
+          targets,
+          sink -> source.readRows(target, runner, batch -> sink.accept(converter.apply(batch))));
+    };
+  }
+
+  private static List<Column> listTargets(
+      TableDefinition table, List<String> names, String statementName) {
+    if (Set.copyOf(names).size() < names.size()) {
+      throw new LogLakeException(
+          ErrorCode.DUPLICATE_COLUMN,
+          statementName + " names a column more than once: columns=" + names);
+    }
+    return names.isEmpty()
+        ? listDeclaredColumns(table)
+        : names.stream().map(name -> TableDefinitions.getDeclaredColumn(table, name)).toList();
+  }
+
+  /** {@code producer} passes batches of {@code targets} to its argument. */
+  private Outcome insertRows(
+      String tagPrefix,
+      TableDefinition table,
+      List<Column> targets,
+      Consumer<Consumer<Batch>> producer) {
+    try (var insertion =
+        new StatementInsertion(changes, table, targets, environment.getStartTimeMillis())) {
+      producer.accept(insertion::addRows);
+      TableWrite write = insertion.finishWrite();
+      return new Outcome(tagPrefix + write.countInsertedRows(), List.of(write));
+    }
   }
 
   private Function<PlanRunner, Outcome> planDelete(Command.Delete delete) {
@@ -130,7 +186,7 @@ final class ModificationPlanner {
         bindSelection(
             delete.selection(), RowIds.listColumns(schema).stream().map(Column::name).toList());
     return runner -> {
-      List<Batch> rowIds = readRows(runner, query, RowIds::computeIds, true);
+      List<Batch> rowIds = readRowIds(runner, query);
       if (!rowIds.isEmpty() && environment.getSnapshot().findTable(table.tableId()).isPresent()) {
         transaction.recordDeletion(table.tableId());
       }
@@ -155,7 +211,7 @@ final class ModificationPlanner {
                 "source_partition",
                 "table_name"));
     return runner -> {
-      List<Batch> rows = readRows(runner, query, RowIds::computeIds, true);
+      List<Batch> rows = readRowIds(runner, query);
       if (rows.isEmpty()) {
         changes.awaitBackup();
       }
@@ -240,51 +296,65 @@ final class ModificationPlanner {
       // An invalid definition fails before the query runs.
       Command.CreateTable draft = ResultTables.defineTable(create, binder, query, List.of());
       preview.createTable(draft.name(), draft.columns(), draft.options());
-      List<Batch> rows = readRows(runner, query, UnaryOperator.identity(), false);
-      changes.addDefinition(ResultTables.defineTable(create, binder, query, rows));
-      TableDefinition table = changes.previewDefinitions().getTable(create.name());
-      InsertedRows expander = createExpander(table, listDeclaredColumns(table));
-      UnaryOperator<Batch> converter =
-          ResultTables.createConverter(query, listDeclaredColumns(table));
-      long heapBytes = changes.getWriteSize().addRows(rows, List.of()).heapBytes();
-      for (int index = 0; index < rows.size(); index++) {
-        Batch expanded = expander.expandRows(converter.apply(rows.get(index)));
-        heapBytes += expanded.getSizeBytes() - rows.set(index, expanded).getSizeBytes();
-        changes.reserveWriteBytes(heapBytes);
-        runner.checkCanceled();
+      if (!ResultTables.needsRows(query)) {
+        return createTable(draft, query, sink -> runQuery(runner, query, sink));
       }
-      return new Outcome(
-          "SELECT " + WriteSize.countRows(rows),
-          List.of(new TableWrite(table, false, rows, List.of())));
+      try (SpooledRows rows = new SpooledRows(changes)) {
+        runQuery(runner, query, rows::addRows);
+        Iterable<Batch> cancelableRows =
+            Iterables.transform(
+                rows,
+                batch -> {
+                  runner.checkCanceled();
+                  return batch;
+                });
+        return createTable(
+            ResultTables.defineTable(create, binder, query, cancelableRows),
+            query,
+            cancelableRows::forEach);
+      }
     };
   }
 
+  /** {@code producer} passes the result of {@code query} to its argument. */
+  private Outcome createTable(
+      Command.CreateTable definition, BoundQuery query, Consumer<Consumer<Batch>> producer) {
+    changes.addDefinition(definition);
+    TableDefinition table = changes.previewDefinitions().getTable(definition.name());
+    List<Column> targets = listDeclaredColumns(table);
+    UnaryOperator<Batch> converter = ResultTables.createConverter(query, targets);
+    return insertRows(
+        "SELECT ",
+        table,
+        targets,
+        sink -> producer.accept(batch -> sink.accept(converter.apply(batch))));
+  }
+
   /** Stops the query at the first batch that takes the transaction past a limit. */
-  private List<Batch> readRows(
-      PlanRunner runner, BoundQuery query, UnaryOperator<Batch> converter, boolean areDeleted) {
+  private List<Batch> readRowIds(PlanRunner runner, BoundQuery query) {
     List<Batch> batches = new ArrayList<>();
-    WriteSize size = changes.getWriteSize();
-    try (BatchStream stream =
-        runner.openPlan(PlanBuilder.buildPlan(query.relation(), List.copyOf(query.columns())))) {
-      for (Batch batch = stream.readBatch(); batch != null; batch = stream.readBatch()) {
-        if (batch.rowCount() > 0) {
-          List<Batch> converted = List.of(converter.apply(batch));
-          size =
-              areDeleted ? size.addRows(List.of(), converted) : size.addRows(converted, List.of());
-          changes.reserveWriteBytes(size.heapBytes());
-          batches.addAll(converted);
-        }
-      }
-    }
+    AtomicReference<WriteSize> size = new AtomicReference<>(changes.getWriteSize());
+    runQuery(
+        runner,
+        query,
+        batch -> {
+          List<Batch> rowIds = List.of(RowIds.computeIds(batch));
+          changes.reserveWriteBytes(
+              size.updateAndGet(sum -> sum.addRows(List.of(), rowIds)).heapBytes());
+          batches.addAll(rowIds);
+        });
     return batches;
   }
 
-  private InsertedRows createExpander(TableDefinition table, List<Column> targets) {
-    return new InsertedRows(
-        table,
-        targets,
-        changes.getWriteSize().insertedRowCount(),
-        environment.getStartTimeMillis());
+  private static void runQuery(PlanRunner runner, BoundQuery query, Consumer<Batch> consumer) {
+    runner
+        .openPlan(PlanBuilder.buildPlan(query.relation(), List.copyOf(query.columns())))
+        .forEachBatch(
+            batch -> {
+              if (batch.rowCount() > 0) {
+                consumer.accept(batch);
+              }
+            });
   }
 
   private static List<Column> listDeclaredColumns(TableDefinition table) {

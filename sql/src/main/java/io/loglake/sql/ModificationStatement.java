@@ -1,9 +1,12 @@
 package io.loglake.sql;
 
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.sql.binder.Binder;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.PortalCommand;
 import io.loglake.sql.parser.StatementParser;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,11 +16,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A prepared {@link Command.Modification}. Each execution parses and binds it again. */
 final class ModificationStatement implements SqlSession.Statement {
+  private static final CopySource MISSING_COPY_SOURCE =
+      (_, _, _) -> {
+        throw new LogLakeException(
+            ErrorCode.FEATURE_NOT_SUPPORTED, "COPY FROM STDIN needs the PostgreSQL protocol");
+      };
+
   private final CommandExecutor commands;
   private final Runnable statementStarter;
   private final Transaction transaction;
   private final String sql;
   private final String name;
+  private final @Nullable PortalCommand portalCommand;
   private final List<DataType> parameterTypes;
 
   ModificationStatement(
@@ -31,12 +41,15 @@ final class ModificationStatement implements SqlSession.Statement {
     transaction = commands.getTransaction();
     this.sql = sql;
     name = ModificationPlanner.getStatementName(command);
+    portalCommand = command instanceof Command.CopyFrom copy ? copy.command() : null;
     try (StatementEnvironment environment = commands.createEnvironment()) {
       if (environment.getParameters().isInTransaction()) {
         environment.joinTransaction();
       }
       Binder binder = new Binder(environment, declaredTypes, null);
-      var _ = new ModificationPlanner(transaction, environment, binder).planCommand(command);
+      var _ =
+          new ModificationPlanner(transaction, environment, binder)
+              .planCommand(command, MISSING_COPY_SOURCE);
       parameterTypes = binder.getParameterTypes();
     }
   }
@@ -52,7 +65,22 @@ final class ModificationStatement implements SqlSession.Statement {
   }
 
   @Override
+  public @Nullable PortalCommand getPortalCommand() {
+    return portalCommand;
+  }
+
+  @Override
   public SqlSession.Result execute(List<@Nullable Object> parameterValues) {
+    return executeStatement(parameterValues, MISSING_COPY_SOURCE);
+  }
+
+  @Override
+  public SqlSession.Result executeCopy(CopySource source) {
+    return executeStatement(List.of(), source);
+  }
+
+  private SqlSession.Result executeStatement(
+      List<@Nullable Object> parameterValues, CopySource copySource) {
     statementStarter.run();
     AtomicReference<ModificationPlanner.Outcome> outcome = new AtomicReference<>();
     try (StatementEnvironment environment = commands.createEnvironment()) {
@@ -65,7 +93,8 @@ final class ModificationStatement implements SqlSession.Statement {
                     runner ->
                         outcome.set(
                             ClientSession.runPositioned(
-                                sql, () -> runQuery(runner, environment, parameterValues))));
+                                sql,
+                                () -> runQuery(runner, environment, parameterValues, copySource))));
             return Objects.requireNonNull(outcome.get()).writes();
           });
     }
@@ -74,14 +103,17 @@ final class ModificationStatement implements SqlSession.Statement {
   }
 
   private ModificationPlanner.Outcome runQuery(
-      PlanRunner runner, StatementEnvironment environment, List<@Nullable Object> parameterValues) {
+      PlanRunner runner,
+      StatementEnvironment environment,
+      List<@Nullable Object> parameterValues,
+      CopySource copySource) {
     environment.joinTransaction();
     transaction.checkWritable(name);
     transaction.recordWriteSnapshot(environment.getLatestSnapshot().getSnapshotId());
     environment.enableSubplans();
     Binder binder = new Binder(environment, new ArrayList<>(parameterTypes), parameterValues);
     return new ModificationPlanner(transaction, environment, binder)
-        .planCommand((Command.Modification) StatementParser.parseStatement(sql))
+        .planCommand((Command.Modification) StatementParser.parseStatement(sql), copySource)
         .apply(runner);
   }
 }

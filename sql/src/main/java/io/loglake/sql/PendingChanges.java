@@ -5,6 +5,7 @@ import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.type.DataType;
@@ -91,9 +92,7 @@ final class PendingChanges {
   }
 
   void addWrite(TableWrite write) {
-    writes.add(
-        new PendingWrite(
-            write, getWriteSize().addRows(write.insertedRows(), write.deletedRowIds())));
+    writes.add(new PendingWrite(write, getWriteSize().addWrite(write)));
     entries.add(writes.getLast());
   }
 
@@ -146,6 +145,7 @@ final class PendingChanges {
   /** Combines {@code writes} to {@code table}, whose columns may have changed between them. */
   static TableWrite mergeTableWrites(TableDefinition table, List<TableWrite> writes) {
     List<Batch> insertedRows = new ArrayList<>();
+    List<DataFile> insertedFiles = new ArrayList<>();
     List<Batch> deletedRowIds = new ArrayList<>();
     // Shared between batches, because no memory is reserved for them.
     Map<Map.Entry<DataType, Integer>, ColumnVector> nullVectors = new HashMap<>();
@@ -160,6 +160,7 @@ final class PendingChanges {
       }
       if (write.truncates()) {
         insertedRows.clear();
+        insertedFiles.clear();
         deletedRowIds.clear();
       }
       List<Integer> fieldIds =
@@ -169,10 +170,15 @@ final class PendingChanges {
           .forEach(
               rows ->
                   insertedRows.add(addMissingColumns(rows, fieldIds, table, nullVectorFactory)));
+      insertedFiles.addAll(write.insertedFiles());
       deletedRowIds.addAll(write.deletedRowIds());
     }
     return new TableWrite(
-        table, writes.stream().anyMatch(TableWrite::truncates), insertedRows, deletedRowIds);
+        table,
+        writes.stream().anyMatch(TableWrite::truncates),
+        insertedRows,
+        insertedFiles,
+        deletedRowIds);
   }
 
   private static Batch addMissingColumns(

@@ -28,9 +28,18 @@ final class ResultTables {
 
   private ResultTables() {}
 
+  /** Returns whether {@link #defineTable} depends on the rows of {@code query}. */
+  static boolean needsRows(BoundQuery query) {
+    return IntStream.range(0, query.columns().size())
+        .anyMatch(
+            index ->
+                query.columns().get(index).type().kind() == TypeKind.NUMERIC
+                    && !DecimalColumns.isApproximate(query, index));
+  }
+
   /** {@code rows} determine the scales of exact NUMERIC outputs. */
   static Command.CreateTable defineTable(
-      Command.CreateTableAs create, Binder binder, BoundQuery query, List<Batch> rows) {
+      Command.CreateTableAs create, Binder binder, BoundQuery query, Iterable<Batch> rows) {
     if (create.columnNames().size() > query.names().size()) {
       throw new LogLakeException(ErrorCode.SYNTAX_ERROR, "too many column names were specified");
     }
@@ -85,7 +94,11 @@ final class ResultTables {
    * throws instead of rounding a NUMERIC to a DECIMAL.
    */
   static UnaryOperator<Batch> createConverter(BoundQuery query, List<Column> targets) {
-    List<DataType> types = query.columns().stream().map(column -> column.type()).toList();
+    return createConverter(query.columns().stream().map(column -> column.type()).toList(), targets);
+  }
+
+  /** As {@link #createConverter(BoundQuery, List)}, for batches of {@code types}. */
+  static UnaryOperator<Batch> createConverter(List<DataType> types, List<Column> targets) {
     var casts =
         IntStream.range(0, types.size())
             .mapToObj(

@@ -38,6 +38,7 @@ public final class SqlService {
 
   private final Catalog catalog;
   private final PlanExecutor executor;
+  private final ObjectStore objectStore;
   private final Duration statementTimeout;
   private final Duration idleResourceTimeout;
   private final QueryRegistry queries;
@@ -69,6 +70,7 @@ public final class SqlService {
     this.idleResourceTimeout = idleResourceTimeout;
     this.catalog = catalog;
     this.executor = executor;
+    this.objectStore = objectStore;
     statementTimeout = settings.get(STATEMENT_TIMEOUT);
     queries = new QueryRegistry(settings.get(QUERY_HISTORY_SIZE));
     sessions = new ClusterSessions(catalog, queries, settings.get(QUERY_HISTORY_SIZE));
@@ -133,6 +135,10 @@ public final class SqlService {
 
   Catalog getCatalog() {
     return catalog;
+  }
+
+  ObjectStore getObjectStore() {
+    return objectStore;
   }
 
   Duration getIdleResourceTimeout() {

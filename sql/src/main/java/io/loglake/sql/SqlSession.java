@@ -115,6 +115,11 @@ public interface SqlSession extends AutoCloseable {
     /** Executes with parameters boxed as {@code Vectors} defines. Blocks. */
     Result execute(List<@Nullable Object> parameters);
 
+    /** Executes a statement whose portal command is {@link PortalCommand.CopyIn}. Blocks. */
+    default Result executeCopy(CopySource source) {
+      throw new UnsupportedOperationException("The statement is not COPY FROM STDIN");
+    }
+
     /**
      * Returns what the wire protocol must do for this statement, or null if it only sends the
      * result. For COPY and DECLARE, the other methods refer to the enclosed query.

@@ -1,11 +1,13 @@
 package io.loglake.sql;
 
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.format.InsertedFileStream;
 import io.loglake.sql.binder.BindEnvironment;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.binder.SubplanRunner;
@@ -196,6 +198,11 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   /** Lets the statement read a table whose creation is not committed as an empty one. */
   void allowUncommittedTables() {
     allowsUncommittedTables = true;
+  }
+
+  @Override
+  public BatchStream openInsertedFiles(TableWrite write, List<Column> columns) {
+    return new InsertedFileStream(service.getObjectStore(), write.insertedFiles(), columns);
   }
 
   @Override

@@ -1,11 +1,13 @@
 package io.loglake.sql;
 
+import io.loglake.catalog.Catalog;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.ObjectVector;
+import io.loglake.format.RowInsertion;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
 import io.loglake.sql.parser.Command;
 import io.loglake.sql.parser.SqlException;
@@ -101,7 +103,22 @@ final class TransactionChanges {
 
   /** Sets the reservation for the pending rows and those of the running statement. */
   void reserveWriteBytes(long bytes) {
-    Objects.requireNonNull(writeMemory).resizeReservation(bytes);
+    getWriteMemory().resizeReservation(bytes);
+  }
+
+  /** Valid while the transaction has a write or runs a statement that makes one. */
+  WriteMemory getWriteMemory() {
+    return Objects.requireNonNull(writeMemory);
+  }
+
+  RowInsertion createInsertion(TableDefinition table, RowInsertion.Resources resources) {
+    Catalog catalog = service.getCatalog();
+    return new RowInsertion(
+        table.schema(),
+        service.getObjectStore(),
+        catalog::reserveId,
+        () -> catalog.allocateFilePath(table.tableId()),
+        resources);
   }
 
   /** Keeps the first {@code entryCount} entries. */
@@ -171,8 +188,14 @@ final class TransactionChanges {
       Supplier<RunningQuery> queryFactory) {
     DefinitionExecutor executor = service.getDefinitions();
     if (pending.hasWrites()) {
-      reserveWriteBytes(getWriteSize().heapBytes() + getWriteSize().estimateCommitBytes());
+
       List<TableWrite> writes = pending.mergeWrites(executor::previewDefinitions);
+      boolean mayRewriteInsertedFiles =
+          writes.stream()
+              .anyMatch(
+                  write -> !write.insertedFiles().isEmpty() && !write.deletedRowIds().isEmpty());
+      reserveWriteBytes(
+          getWriteSize().heapBytes() + getWriteSize().estimateCommitBytes(mayRewriteInsertedFiles));
       queryFactory
           .get()
           .runToCompletion(

@@ -34,7 +34,7 @@ public record WriteGrant(Command.WritePrivilege privilege, long tableId) {
     if (write.truncates()) {
       checkPrivilege(user, Command.WritePrivilege.TRUNCATE, write.table());
     }
-    if (!write.insertedRows().isEmpty()) {
+    if (write.countInsertedRows() > 0) {
       checkPrivilege(user, Command.WritePrivilege.INSERT, write.table());
     }
     if (!write.deletedRowIds().isEmpty()) {

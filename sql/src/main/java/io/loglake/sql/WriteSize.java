@@ -3,20 +3,21 @@ package io.loglake.sql;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
+import io.loglake.format.RowInsertion;
+import io.loglake.format.VectorSlice;
 import io.loglake.sql.parser.SqlException;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The amounts that the limits of a transaction's row changes apply to.
  *
- * @param insertedBytes counts dictionary-encoded text at its decoded size
+ * @param insertedRowCount the inserted rows that are in memory, and not yet in files
+ * @param insertedBytes the decoded size of those rows
  * @param heapBytes the heap of the inserted rows and the deleted row ids
  */
 record WriteSize(long insertedRowCount, long insertedBytes, long deletedRowCount, long heapBytes) {
   static final WriteSize ZERO = new WriteSize(0, 0, 0, 0);
   private static final int MAX_DELETED_ROW_COUNT = 10_000_000;
-  private static final long MAX_INSERTED_BYTES = 256 << 20;
 
   /** The heap of a vector besides its values, which dominates in batches of one row. */
   private static final int VECTOR_OVERHEAD_BYTES = 96;
@@ -26,31 +27,32 @@ record WriteSize(long insertedRowCount, long insertedBytes, long deletedRowCount
   /** The hash index over the row ids, and the positions of the rows in their files. */
   private static final int COMMIT_BYTES_PER_DELETED_ROW = 20;
 
-  /** Inserted rows are copied, sorted and encoded one file at a time. */
-  private static final int ENCODING_FACTOR = 4;
+  /** The heap of a stored file's entry, and of its copies in the commit. */
+  private static final int BYTES_PER_FILE = 1024;
 
-  private static final long MAX_ENCODING_BYTES = 64 << 20;
+  /** Returns the size with {@code write}, or throws past a limit. */
+  WriteSize addWrite(TableWrite write) {
+    return new WriteSize(
+            insertedRowCount,
+            insertedBytes,
+            deletedRowCount,
+            heapBytes + (long) BYTES_PER_FILE * write.insertedFiles().size())
+        .addRows(write.insertedRows(), write.deletedRowIds());
+  }
 
   /** Returns the size with more rows, or throws past a limit. */
   WriteSize addRows(List<Batch> insertedRows, List<Batch> deletedRowIds) {
     WriteSize sum =
         new WriteSize(
             insertedRowCount + countRows(insertedRows),
-            insertedBytes + Math.max(measureBytes(insertedRows), measureTextBytes(insertedRows)),
+            insertedBytes
+                + Math.max(measureBytes(insertedRows), VectorSlice.estimateFlatBytes(insertedRows)),
             deletedRowCount + countRows(deletedRowIds),
             heapBytes
                 + WRITE_OVERHEAD_BYTES
                 + measureBytes(insertedRows)
                 + measureBytes(deletedRowIds));
-    if (sum.insertedRowCount > TableWrite.MAX_INSERTED_ROW_COUNT
-        || sum.insertedBytes > MAX_INSERTED_BYTES) {
-      throw new SqlException(
-          ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-          "a transaction can insert at most %d rows and %d MiB"
-              .formatted(TableWrite.MAX_INSERTED_ROW_COUNT, MAX_INSERTED_BYTES >> 20),
-          0,
-          "Insert the rows in several transactions, or send them through the table's topic.");
-    }
+
     if (sum.deletedRowCount > MAX_DELETED_ROW_COUNT) {
       throw new SqlException(
           ErrorCode.PROGRAM_LIMIT_EXCEEDED,
@@ -62,9 +64,10 @@ record WriteSize(long insertedRowCount, long insertedBytes, long deletedRowCount
   }
 
   /** Returns the heap that the commit needs in addition to {@code heapBytes}. */
-  long estimateCommitBytes() {
+  long estimateCommitBytes(boolean mayRewriteInsertedFiles) {
     return COMMIT_BYTES_PER_DELETED_ROW * deletedRowCount
-        + Math.min(MAX_ENCODING_BYTES, ENCODING_FACTOR * insertedBytes);
+        + RowInsertion.Resources.COMMIT.estimateHeapBytes(
+            mayRewriteInsertedFiles ? Long.MAX_VALUE : insertedBytes);
   }
 
   static long countRows(List<Batch> batches) {
@@ -75,16 +78,6 @@ record WriteSize(long insertedRowCount, long insertedBytes, long deletedRowCount
     return batches.stream()
         .mapToLong(
             batch -> batch.getSizeBytes() + (long) VECTOR_OVERHEAD_BYTES * batch.columns().size())
-        .sum();
-  }
-
-  private static long measureTextBytes(List<Batch> batches) {
-    return batches.stream()
-        .mapToLong(
-            batch ->
-                IntStream.range(0, batch.rowCount())
-                    .mapToLong(row -> InsertedRows.measureTextBytes(batch, row))
-                    .sum())
         .sum();
   }
 }

@@ -3,6 +3,7 @@ package io.loglake.sql;
 import static io.loglake.sql.SqlFixture.assertErrorCode;
 import static io.loglake.sql.SqlFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
@@ -51,20 +52,42 @@ final class WriteTransactionTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"INSERT INTO numbers", "CREATE TABLE copied AS"})
-  void reportsNoOverloadOnAnIdleNode(String statementPrefix) {
+  void insertsMoreRowsThanTheMemoryHolds(String statementPrefix) {
     fixture.queryRows("CREATE TABLE numbers (id BIGINT) WITH (source = 'none')");
-    List<ErrorCode> errorCodes = new ArrayList<>();
-    for (int rowCount = 100_000; rowCount <= 1_000_000; rowCount += 100_000) {
+    for (int rowCount = 50_000; rowCount <= 1_600_000; rowCount *= 2) {
       fixture.queryRows("DROP TABLE IF EXISTS copied");
-      try {
-        fixture.queryRows(
-            "%s SELECT n FROM generate_series(1, %d) AS n".formatted(statementPrefix, rowCount));
-      } catch (LogLakeException failure) {
-        errorCodes.add(failure.getErrorCode());
-      }
+      fixture.queryRows(
+          "%s SELECT n FROM generate_series(1, %d) AS n".formatted(statementPrefix, rowCount));
       assertThat(memory.getReservedBytes()).isZero();
     }
-    assertThat(errorCodes).containsOnly(ErrorCode.OUT_OF_MEMORY).hasSizeLessThan(10);
+  }
+
+  @Test
+  void reportsNoOverloadOnAnIdleNode() {
+    fixture.queryRows("CREATE TABLE numbers (id BIGINT) WITH (source = 'none')");
+    fixture.queryRows("BEGIN");
+
+    assertThatThrownBy(
+            () -> {
+              for (int statement = 0; statement < 100; statement++) {
+                fixture.queryRows(
+                    "INSERT INTO numbers SELECT n FROM generate_series(1, 30000) AS n");
+              }
+            })
+        .isInstanceOfSatisfying(
+            LogLakeException.class,
+            failure -> assertThat(failure.getErrorCode()).isEqualTo(ErrorCode.OUT_OF_MEMORY));
+    fixture.queryRows("ROLLBACK");
+    assertThat(memory.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void takesTheScaleOfANumericFromTheLastOfManyRows() {
+    fixture.queryRows("BEGIN");
+    fixture.queryRows(
+        "CREATE TABLE copied AS SELECT (CASE WHEN n < 200000 THEN '1' ELSE '0.125' END)::numeric AS x FROM generate_series(1, 200000) AS n");
+
+    assertThat(fixture.queryRows("SELECT sum(x) FROM copied")).asString().contains("199999.125");
   }
 
   @Test
@@ -73,7 +96,12 @@ final class WriteTransactionTest {
     fixture.queryRows("DROP TABLE events");
     fixture.queryRows("CREATE TABLE events AS SELECT n FROM generate_series(1, 300000) AS n");
 
-    assertErrorCode(fixture.session, "COMMIT", ErrorCode.OUT_OF_MEMORY);
+    preCommitHook.set(
+        () -> {
+          throw new LogLakeException(ErrorCode.DISK_FULL, "no space");
+        });
+
+    assertErrorCode(fixture.session, "COMMIT", ErrorCode.DISK_FULL);
     assertThat(fixture.queryRows("TABLE events")).hasSize(10);
   }
 
@@ -119,7 +147,7 @@ final class WriteTransactionTest {
     CompletableFuture<ErrorCode> errorCode = new CompletableFuture<>();
     session.setTerminationHandler(cause -> errorCode.complete(cause.getErrorCode()));
     queryRows(session, "BEGIN");
-    queryRows(session, "CREATE TABLE copied AS SELECT n FROM generate_series(1, 100000) AS n");
+    queryRows(session, "CREATE TABLE copied AS SELECT n FROM generate_series(1, 40000) AS n");
     session.finishRequest();
 
     assertThat(errorCode)

@@ -10,11 +10,26 @@ import java.util.List;
  * @param truncates whether all stored rows are removed first
  * @param insertedRows batches with every column of {@code table}. Their source offsets are negative
  *     until the commit assigns them.
- * @param deletedRowIds batches of {@link RowIds}, of stored rows, rejected records and {@code
- *     insertedRows}
+ * @param insertedFiles stored files with the rows of large statements, and their final offsets
+ * @param deletedRowIds batches of {@link RowIds}, of committed rows, rejected records and inserted
+ *     rows
  */
 public record TableWrite(
-    TableDefinition table, boolean truncates, List<Batch> insertedRows, List<Batch> deletedRowIds) {
+    TableDefinition table,
+    boolean truncates,
+    List<Batch> insertedRows,
+    List<DataFile> insertedFiles,
+    List<Batch> deletedRowIds) {
+  public TableWrite(
+      TableDefinition table,
+      boolean truncates,
+      List<Batch> insertedRows,
+      List<Batch> deletedRowIds) {
+    this(table, truncates, insertedRows, List.of(), deletedRowIds);
+  }
 
-  public static final int MAX_INSERTED_ROW_COUNT = 5_000_000;
+  public long countInsertedRows() {
+    return insertedRows.stream().mapToLong(Batch::rowCount).sum()
+        + insertedFiles.stream().mapToLong(DataFile::rowCount).sum();
+  }
 }

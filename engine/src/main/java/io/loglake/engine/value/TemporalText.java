@@ -12,6 +12,7 @@ import io.loglake.core.type.TypeKind;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -37,6 +38,15 @@ public final class TemporalText {
           Pattern.CASE_INSENSITIVE);
 
   private static final int MAX_TEXT_LENGTH = 128;
+
+  /** The form that {@link #formatTimestamp} writes, with 0 for each digit. */
+  private static final String PLAIN_FORM = "0000-00-00 00:00:00.000000";
+
+  private static final int DATE_LENGTH = PLAIN_FORM.indexOf(' ');
+  private static final int SECONDS_LENGTH = PLAIN_FORM.indexOf('.');
+  private static final long NOT_PLAIN = Long.MIN_VALUE;
+  private static final Pattern COMPACT_DATE_PATTERN =
+      Pattern.compile("^(\\d{4})(\\d\\d)(\\d\\d)(?!\\d)");
 
   private TemporalText() {}
 
@@ -113,14 +123,63 @@ public final class TemporalText {
     return parse(text, DataType.TIMESTAMPTZ_MICROS, defaultZone);
   }
 
+  /**
+   * Returns the microseconds of the first {@code length} characters, if they are valid and start
+   * {@link #PLAIN_FORM}.
+   */
+  private static long parsePlainForm(String text, int length) {
+    if (length != DATE_LENGTH && (length < SECONDS_LENGTH || length > PLAIN_FORM.length())) {
+      return NOT_PLAIN;
+    }
+    // Year, month, day, hour, minute, second and microsecond.
+    int[] fields = new int[7];
+    int field = 0;
+    for (int index = 0; index < PLAIN_FORM.length(); index++) {
+      char expected = PLAIN_FORM.charAt(index);
+      char actual = index < length ? text.charAt(index) : expected;
+      if (expected == '0' && actual >= '0' && actual <= '9') {
+        fields[field] = 10 * fields[field] + actual - '0';
+      } else if (actual == expected || (expected == ' ' && actual == 'T')) {
+        field++;
+      } else {
+        return NOT_PLAIN;
+      }
+    }
+    try {
+      return fields[0] == 0
+          ? NOT_PLAIN
+          : Timestamps.toMicros(LocalDate.of(fields[0], fields[1], fields[2]))
+              + LocalTime.of(fields[3], fields[4], fields[5]).toSecondOfDay() * SECOND_MICROS
+              + fields[6];
+    } catch (DateTimeException _) {
+      return NOT_PLAIN;
+    }
+  }
+
   private static long parse(String text, DataType type, ZoneId defaultZone) {
+    int utcSuffixLength =
+        text.endsWith("Z") ? 1 : text.endsWith("+00") ? 3 : text.endsWith("+00:00") ? 6 : 0;
+    long localMicros = parsePlainForm(text, text.length() - utcSuffixLength);
+    if (localMicros == NOT_PLAIN) {
+      return parseAnyForm(text, type, defaultZone);
+    }
+    if (type.kind() == TypeKind.DATE) {
+      return Timestamps.toEpochDay(localMicros);
+    }
+    return Numbers.checkRange(
+        type.withTimeZone() && utcSuffixLength == 0
+            ? new ZoneConverter(defaultZone).toInstant(localMicros)
+            : localMicros,
+        type);
+  }
+
+  private static long parseAnyForm(String text, DataType type, ZoneId defaultZone) {
     String trimmed = text.strip();
     if (trimmed.equalsIgnoreCase("epoch")) {
       return 0;
     }
     Matcher matcher =
-        TIMESTAMP_PATTERN.matcher(
-            trimmed.replaceFirst("^(\\d{4})(\\d\\d)(\\d\\d)(?!\\d)", "$1-$2-$3"));
+        TIMESTAMP_PATTERN.matcher(COMPACT_DATE_PATTERN.matcher(trimmed).replaceFirst("$1-$2-$3"));
     if (trimmed.length() > MAX_TEXT_LENGTH
         || !matcher.matches()
         || matcher.group("separator").isEmpty()) {

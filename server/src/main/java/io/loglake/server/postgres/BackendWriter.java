@@ -78,10 +78,18 @@ final class BackendWriter {
   }
 
   private void acquireStreamPermitIfFull() {
-    if (!hasStreamPermit && isFull()) {
+    if (isFull()) {
+      acquireStreamPermit();
+    }
+  }
+
+  /** Bounds the threads and buffers of transfers that wait for their clients. */
+  void acquireStreamPermit() {
+    if (!hasStreamPermit) {
       if (!streamPermits.tryAcquire()) {
         throw new LogLakeException(
-            ErrorCode.OVERLOADED, "Too many clients of this node have unread results; retry later");
+            ErrorCode.OVERLOADED,
+            "Too many clients of this node have unread results or unsent COPY data; retry later");
       }
       hasStreamPermit = true;
     }

@@ -7,7 +7,9 @@ import io.loglake.sql.SqlSession;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -33,7 +35,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private int queuedBytes;
   private boolean isRunning;
 
-  private record Task(Runnable action, int sizeBytes) {}
+  /** {@code event} is the output of the {@link FrameDecoder} that {@code action} handles. */
+  private record Task(Runnable action, int sizeBytes, @Nullable Object event) {}
 
   ClientConnection(Channel channel, BackendWriter writer, Executor executor, int secretKey) {
     this.channel = channel;
@@ -50,7 +53,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         () -> {
           SqlSession session = sessionSupplier.get();
           QueryProtocol started =
-              new QueryProtocol(session, writer, memory, action -> submitTask(0, action));
+              new QueryProtocol(
+                  session, writer, memory, action -> submitTask(0, action), this::pollMessage);
           protocol = started;
           session.setProtocolObjects(started);
           session.setTerminationHandler(cause -> terminateConnection(started, cause));
@@ -102,9 +106,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             } finally {
               message.releaseMemory();
             }
-          });
+          },
+          message);
     } else {
-      submitTask(0, () -> handleEvent(event));
+      submitTask(0, () -> handleEvent(event), event);
     }
   }
 
@@ -145,8 +150,37 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     context.close();
   }
 
-  private synchronized void submitTask(int sizeBytes, Runnable action) {
-    tasks.add(new Task(action, sizeBytes));
+  /** See {@link CopyReceiver.MessageSource}. */
+  private synchronized @Nullable FrontendMessage pollMessage(Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    do {
+      for (Iterator<Task> iterator = tasks.iterator(); iterator.hasNext(); ) {
+        Task task = iterator.next();
+        if (task.event() != null) {
+          iterator.remove();
+          queuedBytes -= task.sizeBytes();
+          if (queuedBytes <= MAX_QUEUED_BYTES / 2) {
+            channel.config().setAutoRead(true);
+          }
+          if (task.event() instanceof FrameDecoder.RejectedMessage rejected) {
+            throw rejected.cause();
+          }
+          return (FrontendMessage) task.event();
+        }
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    } while (deadlineNanos - System.nanoTime() > 0);
+    return null;
+  }
+
+  private void submitTask(int sizeBytes, Runnable action) {
+    submitTask(sizeBytes, action, null);
+  }
+
+  private synchronized void submitTask(int sizeBytes, Runnable action, @Nullable Object event) {
+    tasks.add(new Task(action, sizeBytes, event));
+    notifyAll();
     queuedBytes += sizeBytes;
     channel.config().setAutoRead(queuedBytes <= MAX_QUEUED_BYTES);
     if (!isRunning) {

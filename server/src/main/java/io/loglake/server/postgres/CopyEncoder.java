@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class CopyEncoder {
   /** The signature, followed by the flags and the length of the header extension. */
   private static final byte[] BINARY_HEADER =
-      "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
+      (BinaryCopySplitter.SIGNATURE + "\0".repeat(2 * Integer.BYTES))
+          .getBytes(StandardCharsets.ISO_8859_1);
 
-  private static final String ESCAPED_CHARACTERS = "\b\f\n\r\t\013\\";
-  private static final String ESCAPE_LETTERS = "bfnrtv\\";
+  static final String ESCAPED_CHARACTERS = "\b\f\n\r\t\013\\";
+  static final String ESCAPE_LETTERS = "bfnrtv\\";
 
   private final PortalCommand.CopyOut options;
   private final List<SqlSession.ResultColumn> columns;

@@ -7,6 +7,7 @@ import io.loglake.core.type.PostgresType;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.sql.RequestMemory;
 import io.loglake.sql.SqlSession;
+import io.loglake.sql.parser.PortalCommand;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   private final RequestMemory memory;
   private final RequestMemory statementMemory;
   private final Executor connectionExecutor;
+  private final CopyReceiver.MessageSource copyMessages;
   private final Map<String, PreparedQuery> preparedQueries = new HashMap<>();
   private final PortalRegistry portals;
   private final Map<String, String> sentParameters = new HashMap<>();
@@ -40,7 +42,12 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
 
   /** {@code connectionExecutor} runs tasks between messages. */
   QueryProtocol(
-      SqlSession session, BackendWriter writer, MemoryPool pool, Executor connectionExecutor) {
+      SqlSession session,
+      BackendWriter writer,
+      MemoryPool pool,
+      Executor connectionExecutor,
+      CopyReceiver.MessageSource copyMessages) {
+    this.copyMessages = copyMessages;
     this.connectionExecutor = connectionExecutor;
     memory = new RequestMemory(pool.createRequestOwner());
     statementMemory = new RequestMemory(pool.createStatementOwner());
@@ -76,6 +83,10 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   }
 
   void handleMessage(FrontendMessage message) {
+    if (CopyReceiver.isCopyMessage(message.getType())) {
+      // The rest of a COPY that has failed.
+      return;
+    }
     runRequest(
         message.getType(),
         () -> {
@@ -118,6 +129,9 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   }
 
   void rejectMessage(char type, LogLakeException cause) {
+    if (CopyReceiver.isCopyMessage(type)) {
+      return;
+    }
     runRequest(
         type,
         () -> {
@@ -288,7 +302,16 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
 
   private SqlSession.Statement prepareStatement(
       String sql, List<@Nullable DataType> parameterTypes, boolean isInImplicitBlock) {
-    return portals.adaptStatement(session.prepareStatement(sql, parameterTypes), isInImplicitBlock);
+    SqlSession.Statement statement = session.prepareStatement(sql, parameterTypes);
+    if (statement.getPortalCommand() instanceof PortalCommand.CopyIn copy) {
+      return new LocalStatement(
+          List.of(),
+          List.of(),
+          _ ->
+              statement.executeCopy(
+                  new CopyReceiver(copy, copyMessages, writer, session.getTimeZone())));
+    }
+    return portals.adaptStatement(statement, isInImplicitBlock);
   }
 
   /** Frees a suspended portal whose statement has failed. Thread-safe. */

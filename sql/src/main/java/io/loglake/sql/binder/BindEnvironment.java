@@ -1,8 +1,10 @@
 package io.loglake.sql.binder;
 
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.QueryPlan;
@@ -36,6 +38,9 @@ public interface BindEnvironment {
    * affect the table.
    */
   Optional<TableWrite> findPendingWrite(String tableName);
+
+  /** Reads {@code columns} of the inserted files of a pending write. */
+  BatchStream openInsertedFiles(TableWrite write, List<Column> columns);
 
   /** Returns a table of the schema {@code system}. */
   Optional<BoundQuery> findSystemTable(String name, ColumnAllocator allocator);

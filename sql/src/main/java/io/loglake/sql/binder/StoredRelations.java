@@ -84,8 +84,7 @@ record StoredRelations(Binder binder, BindEnvironment environment) implements Re
 
   private BoundTable bindWrite(TableWrite write) {
     return bindColumns(
-        write.table(),
-        TableRelations.applyWrite(write, environment.getSnapshot(), binder.getAllocator()));
+        write.table(), TableRelations.applyWrite(write, environment, binder.getAllocator()));
   }
 
   private BoundTable bindTableOfView(TableSnapshot table) {

@@ -1,8 +1,8 @@
 package io.loglake.sql.binder;
 
 import com.google.common.collect.Lists;
-import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableWrite;
@@ -15,6 +15,7 @@ import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -30,25 +31,34 @@ final class TableRelations {
 
   /** Returns the stored and the inserted rows of a table, without the deleted ones. */
   static Relation applyWrite(
-      TableWrite write, CatalogSnapshot snapshot, ColumnAllocator allocator) {
+      TableWrite write, BindEnvironment environment, ColumnAllocator allocator) {
     TableSchema schema = write.table().schema();
-    Relation inserted = createSource(schema.columns(), write.insertedRows(), allocator);
+    List<Relation> parts = new ArrayList<>();
+    environment
+        .getSnapshot()
+        .findTable(write.table().tableId())
+        .filter(table -> !write.truncates() && table.getRowCount() > 0)
+        .ifPresent(table -> parts.add(createScan(write.table(), table.getRowCount(), allocator)));
+    if (!write.insertedFiles().isEmpty()) {
+      parts.add(
+          new Relation.Source(
+              createOutputs(schema.columns(), allocator),
+              write.insertedFiles().stream().mapToLong(DataFile::rowCount).sum(),
+              false,
+              indexes ->
+                  environment.openInsertedFiles(
+                      write, indexes.stream().map(schema.columns()::get).toList())));
+    }
+    if (parts.isEmpty() || !write.insertedRows().isEmpty()) {
+      parts.add(createSource(schema.columns(), write.insertedRows(), allocator));
+    }
     Relation rows =
-        snapshot
-            .findTable(write.table().tableId())
-            .filter(_ -> !write.truncates())
-            .map(table -> createScan(write.table(), table.getRowCount(), allocator))
-            .map(
-                scan ->
-                    write.insertedRows().isEmpty()
-                        ? scan
-                        : new Relation.Union(
-                            createOutputs(schema.columns(), allocator),
-                            List.of(scan, inserted),
-                            List.of(
-                                List.copyOf(scan.listOutputs()),
-                                List.copyOf(inserted.listOutputs()))))
-            .orElse(inserted);
+        parts.size() == 1
+            ? parts.getFirst()
+            : new Relation.Union(
+                createOutputs(schema.columns(), allocator),
+                parts,
+                parts.stream().map(part -> List.<Expression>copyOf(part.listOutputs())).toList());
     if (write.deletedRowIds().isEmpty()) {
       return rows;
     }

@@ -125,6 +125,10 @@ public sealed interface Command {
    */
   record Selection(SqlSelect query, @Nullable SqlSelect usingJoin, @Nullable SqlSelect usingList) {}
 
+  /** COPY FROM STDIN. An empty {@code columnNames} stands for all columns. */
+  record CopyFrom(String tableName, List<String> columnNames, PortalCommand.CopyIn command)
+      implements Modification {}
+
   /** DELETE. */
   record Delete(String tableName, Selection selection) implements Modification {}
 

@@ -1,5 +1,6 @@
 package io.loglake.sql.parser;
 
+import java.nio.charset.Charset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,29 @@ public sealed interface PortalCommand {
       char quote,
       char escape,
       @Nullable List<String> quotedColumns)
+      implements PortalCommand {}
+
+  /**
+   * COPY FROM STDIN. A null list of columns stands for all.
+   *
+   * @param defaultText the option DEFAULT: a further spelling of NULL, which is every column's
+   *     default
+   * @param matchesHeader the option HEADER MATCH
+   * @param notNullColumns the option FORCE_NOT_NULL
+   * @param nullColumns the option FORCE_NULL
+   */
+  record CopyIn(
+      CopyFormat format,
+      char delimiter,
+      String nullText,
+      @Nullable String defaultText,
+      boolean hasHeader,
+      boolean matchesHeader,
+      char quote,
+      char escape,
+      Charset charset,
+      @Nullable List<String> notNullColumns,
+      @Nullable List<String> nullColumns)
       implements PortalCommand {}
 
   /** The formats of COPY. */

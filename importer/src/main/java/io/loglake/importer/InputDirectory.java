@@ -1,0 +1,75 @@
+package io.loglake.importer;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/** Lists the data files of a directory tree, as Hive and Spark do. */
+final class InputDirectory {
+  /**
+   * A table of these formats keeps deleted and replaced rows in files that only its log excludes.
+   */
+  private static final Set<String> TABLE_LOG_NAMES = Set.of("_delta_log", ".hoodie");
+
+  private InputDirectory() {}
+
+  /** Returns the files in the order of their paths, without names that begin with _ or a period. */
+  static List<Path> listFiles(Path root, ImportReporter reporter) throws IOException {
+    List<Path> files = new ArrayList<>();
+    Files.walkFileTree(
+        root,
+        Set.of(FileVisitOption.FOLLOW_LINKS),
+        Integer.MAX_VALUE,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
+            if (TABLE_LOG_NAMES.contains(String.valueOf(directory.getFileName()))) {
+              reporter.reportOnce(
+                  directory
+                      + ": this log is not read, so deleted and replaced rows are loaded too");
+            }
+            return !directory.equals(root) && isSkipped(directory)
+                ? FileVisitResult.SKIP_SUBTREE
+                : FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            if (!isSkipped(file)) {
+              files.add(file);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException cause) {
+            if (!file.equals(root) && isSkipped(file)) {
+              return FileVisitResult.CONTINUE;
+            }
+            throw new LogLakeException(
+                ErrorCode.INVALID_PARAMETER_VALUE, file + ": not readable: " + cause, cause);
+          }
+        });
+    if (files.isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_PARAMETER_VALUE, root + ": the directory has no Parquet file");
+    }
+    Collections.sort(files);
+    return files;
+  }
+
+  private static boolean isSkipped(Path path) {
+    String name = path.getFileName().toString();
+    return name.startsWith("_") || name.startsWith(".");
+  }
+}

@@ -1,0 +1,202 @@
+package io.loglake.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.catalog.Catalog;
+import io.loglake.core.type.DataType;
+import io.loglake.importer.FileImporter.Result;
+import io.loglake.writer.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The identity, the progress and the errors of Parquet imports, on files that DuckDB writes. */
+class ParquetImportTest {
+  private static final int ROW_COUNT = 10_000;
+  private static final String ALL_IDS = "SELECT range AS id FROM range(%d)".formatted(ROW_COUNT);
+  private static final AtomicInteger TABLE_SEQUENCE = new AtomicInteger();
+  @TempDir private static Path clusterDirectory;
+  private static TestCluster cluster;
+
+  private final String tableName = "events_" + TABLE_SEQUENCE.incrementAndGet();
+  private final List<String> messages = new ArrayList<>();
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = new TestCluster(clusterDirectory, Map.of());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTable() {
+    cluster.catalog.createTable(
+        tableName,
+        List.of(
+            new Catalog.ColumnDefinition("id", DataType.BIGINT, false),
+            new Catalog.ColumnDefinition("seen", DataType.TIMESTAMP, true)),
+        Map.of());
+  }
+
+  /** Odd events precede a commit, and even ones follow it. Each row group is one commit. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5, 6, 10})
+  void resumesAfterAFailureAroundAnyCommit(int failingEvent) throws Exception {
+    writeFile("ids.parquet", ALL_IDS);
+    Catalog failing =
+        interceptCommits(
+            failingEvent,
+            () -> {
+              throw new IllegalStateException("Injected failure");
+            });
+    assertThatThrownBy(() -> importPath(failing, directory)).hasMessage("Injected failure");
+    long committedCount = cluster.getTable(tableName).getRowCount();
+
+    assertThat(importPath(cluster.catalog, directory))
+        .isEqualTo(new Result(ROW_COUNT - committedCount, 0, committedCount));
+    cluster.assertIds(tableName, LongStream.range(0, ROW_COUNT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void loadsEachRowOnceBesideAnotherImport(int event) throws Exception {
+    writeFile("ids.parquet", ALL_IDS);
+
+    importPath(interceptCommits(event, () -> importPath(cluster.catalog, directory)), directory);
+
+    cluster.assertIds(tableName, LongStream.range(0, ROW_COUNT));
+  }
+
+  @Test
+  void identifiesAFileByItsBytesAndItsPartitionValues() throws Exception {
+    for (String name :
+        List.of(
+            "a/id=1/part",
+            "a/id=2/part",
+            "b/id=2/copy",
+            "a/_temporary/id=3/part",
+            "a/id=4/.part")) {
+      writeFile(name, "SELECT TIMESTAMP '2026-01-01' AS seen");
+    }
+
+    assertThat(importPath(cluster.catalog, directory.resolve("a"))).isEqualTo(new Result(2, 0, 0));
+    assertThat(importPath(cluster.catalog, directory.resolve("b/id=2/copy")))
+        .isEqualTo(new Result(0, 0, 1));
+    cluster.assertIds(tableName, LongStream.of(1, 2));
+  }
+
+  @Test
+  void loadsRejectedRowsOnceTheyAreValid() throws Exception {
+    Path file =
+        writeFile(
+            "ids.parquet",
+            "SELECT id, CASE WHEN id = 5000 THEN 1700000000 END AS seen FROM (%s)"
+                .formatted(ALL_IDS));
+    assertThat(importPath(cluster.catalog, file)).isEqualTo(new Result(ROW_COUNT - 1, 1, 0));
+    assertThat(messages)
+        .anyMatch(message -> message.startsWith(file + ": row 5001 is rejected: Column seen"));
+
+    cluster.catalog.setTableOptions(tableName, Map.of("epoch_unit", "s"));
+
+    assertThat(importPath(cluster.catalog, file)).isEqualTo(new Result(1, 0, ROW_COUNT - 1));
+    cluster.assertIds(tableName, LongStream.range(0, ROW_COUNT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "NULL::bigint AS id",
+        "9223372036854775808::ubigint AS id",
+        "18446744073709551617::decimal(38, 0) AS id",
+        "1.5 AS id",
+        "1.5::double AS id",
+        "'nan'::double AS id",
+        "DATE '2026-01-01' AS id",
+        "[1] AS id",
+        "'\\xff'::blob AS id",
+        "1 AS id, 'infinity'::timestamp AS seen"
+      })
+  void rejectsAValueThatDoesNotFit(String values) throws Exception {
+    assertThat(importPath(cluster.catalog, writeFile("row.parquet", "SELECT " + values)))
+        .isEqualTo(new Result(0, 1, 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, no Parquet footer", "-5, at most 64 MiB", "4, 'rows 1 to 2048, column id'"})
+  void importsNothingIfOneFileIsCorrupt(int offset, String expectedMessage) throws Exception {
+    writeFile("a.parquet", "SELECT -1 AS id");
+    Path corrupt = writeFile("b.parquet", ALL_IDS);
+    byte[] bytes = Files.readAllBytes(corrupt);
+    bytes[Math.floorMod(offset, bytes.length)] = 0x70;
+    Files.write(corrupt, bytes);
+
+    assertThatThrownBy(() -> importPath(cluster.catalog, directory))
+        .hasMessageContainingAll(corrupt.toString(), expectedMessage);
+    assertThat(cluster.getTable(tableName).getRowCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "part, other, none of its columns",
+    "part, seen, column id is NOT NULL",
+    "id=x/part, seen, directory id=x"
+  })
+  void refusesAFileThatFitsNoRow(String name, String column, String expectedMessage)
+      throws Exception {
+    writeFile(name, "SELECT NULL AS " + column);
+
+    assertThatThrownBy(() -> importPath(cluster.catalog, directory))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void refusesDeepNesting() throws Exception {
+    writeFile("deep.parquet", "SELECT 1 AS id, NULL::int%s AS deep".formatted("[]".repeat(33)));
+
+    assertThatThrownBy(() -> importPath(cluster.catalog, directory))
+        .hasMessageContaining("at most 64 levels");
+  }
+
+  private Path writeFile(String name, String query) throws Exception {
+    Path file = directory.resolve(name);
+    Files.createDirectories(file.getParent());
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET threads = 1");
+      statement.execute(
+          "COPY (%s) TO '%s' (FORMAT parquet, ROW_GROUP_SIZE 2048)".formatted(query, file));
+    }
+    return file;
+  }
+
+  private Result importPath(Catalog catalog, Path path) throws Exception {
+    return new FileImporter(catalog, cluster.store, cluster.topics, messages::add, Duration.ZERO)
+        .importFiles(tableName, List.of(path), ImportOptions.DEFAULTS);
+  }
+
+  private static Catalog interceptCommits(int eventNumber, Executable action) {
+    return InterceptedImports.interceptWrites(cluster.catalog, eventNumber, action);
+  }
+}
