@@ -17,6 +17,7 @@ import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
+import io.loglake.format.DayPartitioner;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
+import io.loglake.format.DayPartitioner;
 import io.loglake.format.SecondaryIndexes;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import io.loglake.format.DayPartitioner;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -4,6 +4,7 @@ import io.loglake.core.cluster.BackgroundSlowdown;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange.Operation;
+import io.loglake.format.DayPartitioner;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;

@@ -2,10 +2,8 @@ package io.loglake.compaction;
 
 import com.google.common.primitives.Longs;
 import io.loglake.core.vector.Batch;
-import io.loglake.core.vector.LongVector;
 import io.loglake.format.DataFileWriter;
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.loglake.format.DayPartitioner;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -43,9 +41,7 @@ final class PartitionedWriter {
       writers.getFirst().addChunk(batches);
       return;
     }
-    List<List<Batch>> partitions =
-        Stream.<List<Batch>>generate(ArrayList::new).limit(writers.size()).toList();
-    batches.forEach(batch -> partitionRows(batch, partitions));
+    List<List<Batch>> partitions = DayPartitioner.partitionRows(task.schema(), batches, boundaries);
     for (int index = 0; index < writers.size(); index++) {
       writers.get(index).addChunk(partitions.get(index));
     }
@@ -68,30 +64,6 @@ final class PartitionedWriter {
       ToLongFunction<RollingWriter> getBytes, long maxBytes, Consumer<RollingWriter> flush) {
     while (writers.stream().mapToLong(getBytes).sum() > maxBytes) {
       flush.accept(Collections.max(writers, Comparator.comparingLong(getBytes)));
-    }
-  }
-
-  private void partitionRows(Batch batch, List<List<Batch>> partitions) {
-    LongVector times =
-        (LongVector) batch.getColumn(task.schema().getColumnIndex(task.schema().timeFieldId()));
-    int[] indexByRow = new int[batch.rowCount()];
-    int[] rowCounts = new int[partitions.size()];
-    for (int row = 0; row < indexByRow.length; row++) {
-      int match = times.isNull(row) ? -1 : Arrays.binarySearch(boundaries, times.values()[row]);
-      indexByRow[row] = match < 0 ? -match - 1 : match + 1;
-      rowCounts[indexByRow[row]]++;
-    }
-    int[][] positions = Arrays.stream(rowCounts).mapToObj(int[]::new).toArray(int[][]::new);
-    for (int row = indexByRow.length - 1; row >= 0; row--) {
-      positions[indexByRow[row]][--rowCounts[indexByRow[row]]] = row;
-    }
-    for (int index = 0; index < positions.length; index++) {
-      int rowCount = positions[index].length;
-      if (rowCount > 0) {
-        partitions
-            .get(index)
-            .add(rowCount == batch.rowCount() ? batch : batch.gather(positions[index], rowCount));
-      }
     }
   }
 }

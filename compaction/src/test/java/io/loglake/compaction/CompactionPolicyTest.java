@@ -9,6 +9,7 @@ import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
+import io.loglake.format.DayPartitioner;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

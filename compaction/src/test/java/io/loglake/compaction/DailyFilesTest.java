@@ -13,6 +13,7 @@ import io.loglake.core.table.Buckets;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
 import io.loglake.format.DataFileWriter;
+import io.loglake.format.DayPartitioner;
 import io.loglake.format.EncodedFile;
 import java.time.Duration;
 import java.util.List;

@@ -38,7 +38,8 @@ final class InsertionBoundaries {
       if (span.end - span.start < 2 * MIN_FILE_ROWS || times.minMillis() == times.maxMillis()) {
         continue;
       }
-      long boundary = TimeUnit.DAYS.toMillis(DayTree.findEnclosingNode(times).getMiddleDay());
+      long boundary =
+          TimeUnit.DAYS.toMillis(DayPartitioner.findEnclosingNode(times).getMiddleDay());
       // No midnight equals the searched value, so the result is an insertion point.
       int middle = -Arrays.binarySearch(midnights, boundary - 1) - 1;
       if (Math.min(middle - span.start, span.end - middle) >= MIN_FILE_ROWS) {
@@ -61,7 +62,7 @@ final class InsertionBoundaries {
         row ->
             times.isNull(row)
                 ? Long.MIN_VALUE
-                : TimeUnit.DAYS.toMillis(DayTree.computeDay(times.values()[row])));
+                : TimeUnit.DAYS.toMillis(DayPartitioner.computeDay(times.values()[row])));
     Arrays.sort(midnights);
     return midnights;
   }

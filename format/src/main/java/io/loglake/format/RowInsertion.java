@@ -194,7 +194,7 @@ public final class RowInsertion implements AutoCloseable {
     private List<DataFile> storeFiles(List<Batch> rows) {
       List<CompletableFuture<DataFile>> uploads = new ArrayList<>();
       for (List<Batch> partition :
-          DayTree.partitionRows(
+          DayPartitioner.partitionRows(
               schema, rows, InsertionBoundaries.computeBoundaries(schema, rows))) {
         String path = BucketPaths.addBuckets(pathAllocator.get(), BucketRange.ALL);
         EncodedFile encoded = DataFileWriter.writeFile(schema, 0, path, partition);

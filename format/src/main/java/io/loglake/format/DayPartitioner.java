@@ -1,8 +1,12 @@
-package io.loglake.compaction;
+package io.loglake.format;
 
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.LongVector;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -10,15 +14,16 @@ import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
- * Chooses the midnights (UTC) at which a merge splits its output. Days are the leaves of a binary
- * tree of aligned ranges. Each output of a split is in a deeper node than the inputs together, so
- * repeated splits terminate, whatever the sample.
+ * Chooses the midnights (UTC) at which a merge splits its output, and splits rows at them. Days are
+ * the leaves of a binary tree of aligned ranges. Each output of a split is in a deeper node than
+ * the inputs together, so repeated splits terminate, whatever the sample.
  */
-final class DayPartitioner {
+public final class DayPartitioner {
   /** The most time partitions of one merge. A task has an open file for each. */
-  static final int MAX_PARTITION_COUNT = 32;
+  public static final int MAX_PARTITION_COUNT = 32;
 
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -26,30 +31,30 @@ final class DayPartitioner {
   private static final Node ROOT = new Node(-(1L << 37), 1L << 38);
 
   /** A node of the day tree. {@code startDay} counts from the epoch. */
-  record Node(long startDay, long dayCount) {
-    long getMiddleDay() {
+  public record Node(long startDay, long dayCount) {
+    public long getMiddleDay() {
       return startDay + dayCount / 2;
     }
   }
 
   private DayPartitioner() {}
 
-  static long computeDay(long timeMillis) {
+  public static long computeDay(long timeMillis) {
     return Math.floorDiv(timeMillis, DAY_MILLIS);
   }
 
-  static long countDays(TimeRange times) {
+  public static long countDays(TimeRange times) {
     return computeDay(times.maxMillis()) - computeDay(times.minMillis()) + 1;
   }
 
-  static TimeRange computeTimeRange(List<DataFile> files) {
+  public static TimeRange computeTimeRange(List<DataFile> files) {
     return new TimeRange(
         files.stream().mapToLong(file -> file.times().minMillis()).min().orElseThrow(),
         files.stream().mapToLong(file -> file.times().maxMillis()).max().orElseThrow());
   }
 
   /** Returns the smallest node that contains {@code times}. */
-  static Node findEnclosingNode(TimeRange times) {
+  public static Node findEnclosingNode(TimeRange times) {
     long firstDay = computeDay(times.minMillis());
     long differingBits = firstDay ^ computeDay(times.maxMillis());
     if (differingBits < 0) {
@@ -66,7 +71,7 @@ final class DayPartitioner {
    * @param sampleTimes returns the ascending times of a random sample of the rows; it is called
    *     only if there are more days than partitions
    */
-  static List<Long> computeBoundaries(
+  public static List<Long> computeBoundaries(
       List<DataFile> files, long minSplitBytes, Supplier<long[]> sampleTimes) {
     TimeRange times = computeTimeRange(files);
     long firstDay = computeDay(times.minMillis());
@@ -108,5 +113,42 @@ final class DayPartitioner {
       }
     }
     return days.stream().mapToLong(Long::longValue);
+  }
+
+  /**
+   * Returns the rows of each time partition, in their order. NULL times are in the first one.
+   *
+   * @param boundaries the ascending start times of all partitions but the first
+   */
+  public static List<List<Batch>> partitionRows(
+      TableSchema schema, List<Batch> batches, long[] boundaries) {
+    if (boundaries.length == 0) {
+      return List.of(batches);
+    }
+    List<List<Batch>> partitions =
+        Stream.<List<Batch>>generate(ArrayList::new).limit(boundaries.length + 1L).toList();
+    for (Batch batch : batches) {
+      LongVector times = (LongVector) batch.getColumn(schema.getColumnIndex(schema.timeFieldId()));
+      int[] indexByRow = new int[batch.rowCount()];
+      int[] rowCounts = new int[partitions.size()];
+      for (int row = 0; row < indexByRow.length; row++) {
+        int match = times.isNull(row) ? -1 : Arrays.binarySearch(boundaries, times.values()[row]);
+        indexByRow[row] = match < 0 ? -match - 1 : match + 1;
+        rowCounts[indexByRow[row]]++;
+      }
+      int[][] positions = Arrays.stream(rowCounts).mapToObj(int[]::new).toArray(int[][]::new);
+      for (int row = indexByRow.length - 1; row >= 0; row--) {
+        positions[indexByRow[row]][--rowCounts[indexByRow[row]]] = row;
+      }
+      for (int index = 0; index < positions.length; index++) {
+        int rowCount = positions[index].length;
+        if (rowCount > 0) {
+          partitions
+              .get(index)
+              .add(rowCount == batch.rowCount() ? batch : batch.gather(positions[index], rowCount));
+        }
+      }
+    }
+    return partitions;
   }
 }
