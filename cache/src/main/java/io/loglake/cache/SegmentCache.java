@@ -68,6 +68,9 @@ public final class SegmentCache implements AutoCloseable {
   /** How long a restored shard waits for the layout to assign it. */
   private static final long NEW_SHARD_MILLIS = 20_000;
 
+  /** Leaves a very small memory tier enough resident memory for dictionaries and loads. */
+  private static final long MIN_RESIDENT_BYTES = 128 << 20;
+
   private static final double AUTO_DISK_SHARE = 1 / 3.0;
   private static final double MAX_DISK_SHARE = 0.8;
 
@@ -226,6 +229,9 @@ public final class SegmentCache implements AutoCloseable {
    * still runs is skipped.
    */
   public synchronized CompletableFuture<Void> startMaintenance() {
+    if (maintenanceThreads.isShutdown()) {
+      return CompletableFuture.allOf();
+    }
     boolean isHousekeepingDue = roundCount++ % ROUNDS_PER_HOUSEKEEPING == 0;
     List<CompletableFuture<Void>> rounds = new ArrayList<>();
     if (isHousekeepingDue) {
@@ -365,7 +371,10 @@ public final class SegmentCache implements AutoCloseable {
   @Override
   public void close() {
     scheduler.shutdownNow();
-    maintenanceThreads.shutdownNow();
+    // Waits until a running startMaintenance has submitted its tasks.
+    synchronized (this) {
+      maintenanceThreads.shutdownNow();
+    }
     loader.close();
     diskWriter.close();
     checkpointer.finishRounds(tables.values());
@@ -443,11 +452,20 @@ public final class SegmentCache implements AutoCloseable {
 
   private static BlockCache.Limits computeLimits(NodeContext node) {
     long configuredBytes = node.settings().get(CacheSettings.MEMORY_SIZE);
-    long memoryBytes = configuredBytes > 0 ? configuredBytes : node.offHeapBytes() / 100 * 85;
+    long sizeBytes = configuredBytes > 0 ? configuredBytes : node.offHeapBytes() / 100 * 85;
+    long nativeBytes = Math.max(node.offHeapBytes(), sizeBytes / 4 * 5);
+    long residentBytes =
+        Math.max(MIN_RESIDENT_BYTES, configuredBytes > 0 ? configuredBytes : nativeBytes);
+    // A configured size includes all dictionaries, running loads and fragmentation.
+    long memoryBytes =
+        configuredBytes > 0
+            ? Math.min(sizeBytes, residentBytes / 10 * 9 - BlockCache.UNCHARGED_BYTES)
+            : sizeBytes;
     Optional<Long> diskBytes = node.settings().get(CacheSettings.DISK_SIZE);
     return new BlockCache.Limits(
         memoryBytes,
-        Math.max(node.offHeapBytes(), memoryBytes / 4 * 5),
+        residentBytes,
+        nativeBytes,
         diskBytes.orElse(Long.MAX_VALUE),
         diskBytes.isPresent() ? MAX_DISK_SHARE : AUTO_DISK_SHARE);
   }

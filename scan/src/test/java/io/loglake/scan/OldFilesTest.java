@@ -61,6 +61,21 @@ class OldFilesTest {
   }
 
   @Test
+  void keepsDaysInSeparateSegments(@TempDir Path directory) {
+    table.close();
+    table = new TestTable(EventSchema.TABLE_SCHEMA, directory, Map.of());
+    while (table.getSnapshot().getRowCount() < 150_000) {
+      appendFile(2);
+    }
+    table.service.setOwnedShards(table.getSnapshot(), List.of(SHARD), List.of());
+    IntStream.range(0, 3).forEach(_ -> checkResultFromFile(0));
+    IntStream.range(0, 3).forEach(_ -> table.runMaintenance());
+
+    assertThat(checkResultFromFile(fileCount - 1).getCount(Counter.ROWS_SCANNED))
+        .isLessThan(33_000);
+  }
+
+  @Test
   void countsOldFilesAsPruned() {
     SimpleQueryContext context = checkResultFromFile(OLD_FILE_COUNT - 2);
 

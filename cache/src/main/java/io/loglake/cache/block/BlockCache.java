@@ -61,6 +61,12 @@ public final class BlockCache implements AutoCloseable {
    */
   private static final double MAX_SHARED_SCAN_SHARE = 0.9;
 
+  /**
+   * The blocks in use of the last day keep this share of the memory tier, whatever scans of older
+   * rows load or reference.
+   */
+  private static final double MAX_PROTECTED_SHARE = 0.7;
+
   private final Limits limits;
   private final Tier memory;
   private final Tier disk;
@@ -91,6 +97,9 @@ public final class BlockCache implements AutoCloseable {
   /** About the size of the blocks in memory that no recent query has requested. */
   private volatile long idleBytes;
 
+  /** About the size of the blocks in memory that have rows of the last day and are in use. */
+  private long recentBytes;
+
   /** The native memory that readers leave beyond the capacity of the memory tier. */
   private long reserveBytes;
 
@@ -100,11 +109,14 @@ public final class BlockCache implements AutoCloseable {
   /**
    * The sizes of a cache.
    *
-   * @param nativeBytes the limit of the resident memory of all blocks, cached or not
+   * @param residentBytes the resident memory of all blocks, cached or not, above which the memory
+   *     tier shrinks to its protected share
+   * @param nativeBytes the resident memory above which an allocation fails
    * @param diskBytes the limit of the disk tier, which also takes no more than {@code diskShare} of
    *     the space that other files leave
    */
-  public record Limits(long memoryBytes, long nativeBytes, long diskBytes, double diskShare) {}
+  public record Limits(
+      long memoryBytes, long residentBytes, long nativeBytes, long diskBytes, double diskShare) {}
 
   /**
    * Deletes the files in {@code directory}, except {@code restorableFileNames}. Evicted blocks are
@@ -192,8 +204,19 @@ public final class BlockCache implements AutoCloseable {
         });
   }
 
-  long getNativeLimitBytes() {
-    return limits.nativeBytes;
+  Limits getLimits() {
+    return limits;
+  }
+
+  /** Like {@link #evictUnreferencedBlocks}, but leaves the protected share of the memory tier. */
+  boolean evictUnprotectedBlocks(long neededBytes) {
+    long unprotectedBytes = memory.usedBytes - getMaxProtectedBytes();
+    return unprotectedBytes > (1 - EVICTION_TARGET) * memory.usedBytes
+        && evictUnreferencedBlocks(Math.min(neededBytes, unprotectedBytes));
+  }
+
+  private long getMaxProtectedBytes() {
+    return (long) (MAX_PROTECTED_SHARE * memory.capacityBytes);
   }
 
   /**
@@ -207,7 +230,8 @@ public final class BlockCache implements AutoCloseable {
           policy.listMemoryVictims(
               memoryEntries.stream()
                   .filter(entry -> Objects.requireNonNull(entry.block).hasSingleReference())
-                  .toList()),
+                  .toList(),
+              getMaxProtectedBytes()),
           Math.min((double) (memory.usedBytes - neededBytes), EVICTION_TARGET * memory.usedBytes),
           cleanup);
     }
@@ -302,6 +326,14 @@ public final class BlockCache implements AutoCloseable {
                         && entry.slowScore < EvictionPolicy.MIN_REUSED_SCORE)
             .mapToLong(entry -> entry.sizeBytes)
             .sum();
+    recentBytes =
+        memoryEntries.stream()
+            .filter(
+                entry ->
+                    entry.score >= EvictionPolicy.MIN_REUSED_SCORE
+                        && entry.group.isRecent.getAsBoolean())
+            .mapToLong(entry -> entry.sizeBytes)
+            .sum();
     for (Iterator<CacheEntry> iterator = entries.iterator(); iterator.hasNext(); ) {
       CacheEntry entry = iterator.next();
       entry.score *= factor;
@@ -388,7 +420,8 @@ public final class BlockCache implements AutoCloseable {
       CacheEntry entry = addEntry(group, key, estimatedSizeBytes);
       entry.rebuildCostBytes = rebuildCostBytes;
       entry.addScore(1);
-      return policy.estimateReadsPerLoad(entry, marginalValue);
+      return policy.estimateReadsPerLoad(
+          entry, marginalValue, recentBytes < getMaxProtectedBytes());
     }
   }
 
@@ -505,10 +538,10 @@ public final class BlockCache implements AutoCloseable {
     if (memory.usedBytes <= memory.capacityBytes + (sharedScanCount.get() > 0 ? excessBytes : 0)) {
       return;
     }
-    List<Victim> victims = policy.listMemoryVictims(memoryEntries);
+    List<Victim> victims = policy.listMemoryVictims(memoryEntries, getMaxProtectedBytes());
     long sharedBytes =
         victims.stream()
-            .filter(victim -> victim.retention() == Retention.SHARED_SCAN)
+            .filter(Victim::isInSharedScan)
             .mapToLong(victim -> victim.entry().sizeBytes)
             .sum();
     excessBytes =

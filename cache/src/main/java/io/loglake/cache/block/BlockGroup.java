@@ -1,6 +1,7 @@
 package io.loglake.cache.block;
 
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -12,6 +13,7 @@ public final class BlockGroup {
 
   final ConcurrentHashMap<BlockKey, CacheEntry> entries = new ConcurrentHashMap<>();
   final Supplier<Retention> retention;
+  final BooleanSupplier isRecent;
   final ToLongFunction<BlockKey> rebuildCostBytes;
   final Predicate<BlockKey> isRare;
   volatile boolean isDropped;
@@ -28,21 +30,24 @@ public final class BlockGroup {
   /**
    * Creates an empty group.
    *
+   * @param isRecent whether the blocks have rows of the last day, which older rows do not displace
    * @param rebuildCostBytes for the key of a block, the cost of building it again that does not
    *     depend on its size, as an equivalent size
    * @param isRare whether a block belongs to a rare column
    */
   public BlockGroup(
       Supplier<Retention> retention,
+      BooleanSupplier isRecent,
       ToLongFunction<BlockKey> rebuildCostBytes,
       Predicate<BlockKey> isRare) {
     this.isRare = isRare;
+    this.isRecent = isRecent;
     this.retention = retention;
     this.rebuildCostBytes = rebuildCostBytes;
   }
 
   public BlockGroup() {
-    this(() -> Retention.NORMAL, _ -> 0, _ -> false);
+    this(() -> Retention.NORMAL, () -> false, _ -> 0, _ -> false);
   }
 
   /** Returns whether the block is in memory or on disk. */

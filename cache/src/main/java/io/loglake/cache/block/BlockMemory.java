@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ToLongFunction;
 
 /**
  * The native memory of all blocks of the process, whether cached, being built or only referenced by
@@ -36,7 +37,10 @@ final class BlockMemory {
     CACHES.remove(cache);
   }
 
-  /** At the limit, evicts blocks, then waits for readers, and then throws {@code OVERLOADED}. */
+  /**
+   * At the resident target, evicts unprotected blocks. At the limit, evicts any blocks, then waits
+   * for readers, and then throws {@code OVERLOADED}.
+   */
   static long allocate(long sizeBytes) {
     long limitBytes = getLimitBytes();
     if (sizeBytes > MAX_SMALL_BLOCK_BYTES) {
@@ -48,6 +52,17 @@ final class BlockMemory {
           "A block exceeds the cache memory of a node: sizeBytes=%d, limitBytes=%d"
               .formatted(sizeBytes, limitBytes));
     }
+    long targetBytes = Math.min(getTargetBytes(), limitBytes);
+    do {
+      OptionalLong address = ALLOCATOR.tryAllocate(sizeBytes, targetBytes);
+      if (address.isPresent()) {
+        return address.getAsLong();
+      }
+    } while (CACHES.stream().anyMatch(cache -> cache.evictUnprotectedBlocks(sizeBytes)));
+    return allocateAboveTarget(sizeBytes, limitBytes);
+  }
+
+  private static long allocateAboveTarget(long sizeBytes, long limitBytes) {
     long retryCount = ALLOCATION_TIMEOUT.dividedBy(RETRY_INTERVAL);
     while (true) {
       OptionalLong address = ALLOCATOR.tryAllocate(sizeBytes, limitBytes);
@@ -75,9 +90,18 @@ final class BlockMemory {
   }
 
   static long getLimitBytes() {
-    return CACHES.isEmpty()
-        ? Long.MAX_VALUE
-        : Math.max(
-            MIN_LIMIT_BYTES, CACHES.stream().mapToLong(BlockCache::getNativeLimitBytes).sum());
+    return Math.max(MIN_LIMIT_BYTES, sumLimits(BlockCache.Limits::nativeBytes));
+  }
+
+  private static long getTargetBytes() {
+    return sumLimits(BlockCache.Limits::residentBytes);
+  }
+
+  private static long sumLimits(ToLongFunction<BlockCache.Limits> getBytes) {
+    long sumBytes = 0;
+    for (BlockCache cache : CACHES) {
+      sumBytes += getBytes.applyAsLong(cache.getLimits());
+    }
+    return CACHES.isEmpty() ? Long.MAX_VALUE : sumBytes;
   }
 }

@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -46,32 +48,68 @@ record EvictionPolicy(boolean hasSharedScans) {
   /** During shared scans, the rest of the memory holds the shards of the open passes. */
   private static final double RESIDENT_SHARE = 0.6;
 
+  /** The classes of blocks in memory, in the order of eviction. */
+  enum Rank {
+    STANDBY,
+    NORMAL,
+    SHARED_SCAN,
+    /** In use, and with rows of the last day. */
+    PROTECTED,
+    RECENT_SHARED_SCAN
+  }
+
   /** A candidate for eviction. The least one is evicted first. */
-  record Victim(CacheEntry entry, Retention retention, double value) implements Comparable<Victim> {
+  record Victim(CacheEntry entry, Rank rank, double value) implements Comparable<Victim> {
     @Override
     public int compareTo(Victim other) {
-      return retention != other.retention
-          ? retention.compareTo(other.retention)
-          : Double.compare(value, other.value);
+      return rank != other.rank ? rank.compareTo(other.rank) : Double.compare(value, other.value);
+    }
+
+    boolean isInSharedScan() {
+      return rank == Rank.SHARED_SCAN || rank == Rank.RECENT_SHARED_SCAN;
     }
   }
 
-  List<Victim> listMemoryVictims(Collection<CacheEntry> candidates) {
-    Map<BlockGroup, Retention> retentionByGroup = new IdentityHashMap<>();
+  /** Protects the recent blocks of most value, up to {@code maxProtectedBytes}. */
+  List<Victim> listMemoryVictims(Collection<CacheEntry> candidates, long maxProtectedBytes) {
+    Map<BlockGroup, Rank> rankByGroup = new IdentityHashMap<>();
     List<Victim> victims = new ArrayList<>(candidates.size());
+    List<Victim> protectedVictims = new ArrayList<>();
+    long protectedBytes = 0;
     for (CacheEntry entry : candidates) {
-      Retention retention =
-          retentionByGroup.computeIfAbsent(entry.group, group -> group.retention.get());
+      Rank rank = rankByGroup.computeIfAbsent(entry.group, EvictionPolicy::computeRank);
       boolean isOfOtherScan = entry.score <= MAX_WIDE_SCORE || entry.key.isWide();
-      victims.add(
+      Victim victim =
           new Victim(
               entry,
-              retention == Retention.SHARED_SCAN && isOfOtherScan ? Retention.NORMAL : retention,
+              rank != Rank.STANDBY && isOfOtherScan ? Rank.NORMAL : rank,
               entry.isPlannedForDisk
                   ? computeValue(entry, DISK_READ_COST_BYTES)
-                  : computeRebuildValue(entry)));
+                  : computeRebuildValue(entry));
+      if (victim.rank == Rank.PROTECTED) {
+        protectedVictims.add(victim);
+        protectedBytes += entry.sizeBytes + BlockCache.ENTRY_OVERHEAD_BYTES;
+      } else {
+        victims.add(victim);
+      }
     }
+    Queue<Victim> protectedQueue = new PriorityQueue<>(protectedVictims);
+    while (protectedBytes > maxProtectedBytes) {
+      Victim victim = protectedQueue.remove();
+      protectedBytes -= victim.entry.sizeBytes + BlockCache.ENTRY_OVERHEAD_BYTES;
+      victims.add(new Victim(victim.entry, Rank.NORMAL, victim.value));
+    }
+    victims.addAll(protectedQueue);
     return victims;
+  }
+
+  private static Rank computeRank(BlockGroup group) {
+    boolean isRecent = group.isRecent.getAsBoolean();
+    return switch (group.retention.get()) {
+      case STANDBY -> Rank.STANDBY;
+      case NORMAL -> isRecent ? Rank.PROTECTED : Rank.NORMAL;
+      case SHARED_SCAN -> isRecent ? Rank.RECENT_SHARED_SCAN : Rank.SHARED_SCAN;
+    };
   }
 
   /** Returns {@code candidates} in the order in which their files are deleted. */
@@ -135,9 +173,13 @@ record EvictionPolicy(boolean hasSharedScans) {
   }
 
   /** A block that would not stay cached serves one scan, or the scans of one pass. */
-  double estimateReadsPerLoad(CacheEntry entry, double marginalValue) {
+  double estimateReadsPerLoad(
+      CacheEntry entry, double marginalValue, boolean hasProtectedCapacity) {
     double requestCount = Math.max(entry.score, entry.slowScore);
-    if (computeRebuildValue(entry) > DISK_HYSTERESIS * marginalValue) {
+    if (computeRebuildValue(entry) > DISK_HYSTERESIS * marginalValue
+        || (hasProtectedCapacity
+            && entry.score > MAX_WIDE_SCORE
+            && entry.group.isRecent.getAsBoolean())) {
       return requestCount;
     }
     return entry.group.isInSharedScan() ? Math.max(1, entry.score / MAX_SHARED_SCORE) : 1;
@@ -174,7 +216,7 @@ record EvictionPolicy(boolean hasSharedScans) {
   private static List<CacheEntry> sortEntries(
       Stream<CacheEntry> entries, ToDoubleFunction<CacheEntry> value) {
     return entries
-        .map(entry -> new Victim(entry, Retention.NORMAL, value.applyAsDouble(entry)))
+        .map(entry -> new Victim(entry, Rank.NORMAL, value.applyAsDouble(entry)))
         .sorted()
         .map(Victim::entry)
         .toList();

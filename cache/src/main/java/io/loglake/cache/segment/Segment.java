@@ -15,6 +15,7 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.format.MatchedRows;
 import io.loglake.format.RowRange;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,8 @@ public final class Segment {
   private static final int ORDER_COST_BYTES_PER_ROW = 50;
 
   private static final int REQUEST_COST_BYTES = 64 << 10;
+
+  private static final long RECENT_MILLIS = Duration.ofDays(1).toMillis();
 
   final TableCache table;
   final Shard shard;
@@ -99,7 +102,10 @@ public final class Segment {
     this.keys = keys;
     blocks =
         new BlockGroup(
-            () -> table.getRetention(shard), this::estimateRebuildCost, this::isRareBlock);
+            () -> table.getRetention(shard),
+            this::isRecent,
+            this::estimateRebuildCost,
+            this::isRareBlock);
     this.table = table;
     this.shard = shard;
     this.files = files;
@@ -167,6 +173,11 @@ public final class Segment {
   public TimeRange getTimes() {
     Origin loaded = origin;
     return loaded == null ? fileTimes : loaded.times;
+  }
+
+  /** Returns whether this is a whole segment that may have rows of the last 24 hours. */
+  public boolean isRecent() {
+    return !isPartial() && getTimes().maxMillis() >= table.getClock().millis() - RECENT_MILLIS;
   }
 
   /** Returns a new segment for {@code selectedKeys} in all parts of this segment's files. */

@@ -7,6 +7,7 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.format.SecondaryIndexes;
 import io.loglake.format.ValueSearch;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +29,11 @@ public final class FileSet {
 
   /** Bounds the heap of a sort, which is largest if all rows have one bucket key. */
   private static final long MAX_SORT_BYTES_PER_ROW = 100;
+
+  /** The fixed cost of scanning a segment is about that of this many rows. */
+  private static final int MIN_DAILY_SEGMENT_ROWS = 32_768;
+
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
   final List<DataFile> files;
   final List<Segment> segments;
@@ -98,6 +104,16 @@ public final class FileSet {
         rowCount
             * Math.max(
                 computeRowWeight(file), file.sizeBytes() / Math.max(1, file.rowCount()) / 48));
+  }
+
+  /**
+   * Returns whether rows that end at {@code maxMillis} stay apart from rows that end at {@code
+   * otherMaxMillis}, given the {@code weight} of both, so that a scan of one day (UTC) loads no
+   * other day.
+   */
+  static boolean shouldSeparateDays(long weight, long maxMillis, long otherMaxMillis) {
+    return weight >= MIN_DAILY_SEGMENT_ROWS
+        && Math.floorDiv(maxMillis, DAY_MILLIS) != Math.floorDiv(otherMaxMillis, DAY_MILLIS);
   }
 
   /** Returns how many ordinary rows take as much heap to decode as one row of {@code file}. */

@@ -423,7 +423,11 @@ public final class ShardCache {
       long fileWeight = FileSet.estimateWeight(table, file, shard);
       if (!pack.isEmpty()
           && (weight + fileWeight > table.getSegmentRows()
-              || (file.level() == 0) != (pack.getFirst().level() == 0))) {
+              || (file.level() == 0) != (pack.getFirst().level() == 0)
+              || FileSet.shouldSeparateDays(
+                  weight + fileWeight,
+                  pack.getLast().times().maxMillis(),
+                  file.times().maxMillis()))) {
         sets.add(getFileSet(pack));
         pack = new ArrayList<>();
         weight = 0;

@@ -289,7 +289,10 @@ public final class ShardMaintenance {
                 .mapToLong(file -> FileSet.estimateWeight(table, file, shard.shard))
                 .sum();
         if (weight > Math.max(MIN_SEGMENT_ROWS, MERGE_RATIO * inputWeight)
-            || inputWeight + weight > table.getSegmentRows()) {
+            || inputWeight + weight > table.getSegmentRows()
+            || (!inputs.isEmpty()
+                && FileSet.shouldSeparateDays(
+                    inputWeight + weight, inputs.getFirst().maxTimeMillis, set.maxTimeMillis))) {
           merges.add(inputs);
           inputs = new ArrayList<>();
           inputWeight = 0;

@@ -49,9 +49,51 @@ class BlockCacheTest {
   }
 
   @Test
+  void keepsRecentBlocksDuringSharedScansOfOldRows() {
+    BlockGroup recent =
+        new BlockGroup(() -> BlockGroup.Retention.NORMAL, () -> true, _ -> 0, _ -> false);
+    BlockGroup old =
+        new BlockGroup(() -> BlockGroup.Retention.SHARED_SCAN, () -> false, _ -> 0, _ -> false);
+    try (BlockCache cache = createCache(20, 0)) {
+      for (int fieldId = 0; fieldId < 100; fieldId++) {
+        Block block = Block.allocate(new long[0], BLOCK_BYTES);
+        cache.insertBlock(fieldId < 18 ? recent : old, new TestKey(fieldId), block, 2 + fieldId);
+        block.release();
+      }
+
+      assertThat(IntStream.range(0, 18).filter(fieldId -> recent.isInMemory(new TestKey(fieldId))))
+          .containsExactlyElementsOf(IntStream.range(5, 18).boxed().toList());
+      assertThat(old.isInMemory(new TestKey(99))).isTrue();
+    }
+  }
+
+  @Test
+  void countsFreePagesAndReferencedBlocksTowardTheResidentTarget() {
+    long targetBytes = 256 << 20;
+    try (BlockCache cache =
+        new BlockCache(
+            new BlockCache.Limits(targetBytes / 10 * 9, targetBytes, 4 * targetBytes, 0, 1),
+            directory,
+            Set.of(),
+            Runnable::run,
+            new SimpleMeterRegistry())) {
+      Block.allocate(new long[0], 2 * targetBytes).release();
+      Block pinned = Block.allocate(new long[0], targetBytes / 6);
+      for (int fieldId = 0; fieldId < 300; fieldId++) {
+        Block block = Block.allocate(new long[0], (1L + fieldId % 3) << 20);
+        cache.insertBlock(group, new TestKey(fieldId), block, 1);
+        block.release();
+        assertThat(BlockMemory.getResidentBytes()).isLessThanOrEqualTo(targetBytes);
+      }
+      assertThat(cache.getMemoryBytes()).isGreaterThan(targetBytes / 2);
+      pinned.release();
+    }
+  }
+
+  @Test
   void refusesEvictedIndexThatWouldBeEvictedAgain() {
     BlockGroup costlyGroup =
-        new BlockGroup(() -> BlockGroup.Retention.NORMAL, _ -> 1 << 20, _ -> false);
+        new BlockGroup(() -> BlockGroup.Retention.NORMAL, () -> false, _ -> 1 << 20, _ -> false);
     try (BlockCache cache = createCache(10, 0)) {
       insertBlock(cache, 0);
       for (int fieldId = 1; fieldId < 20; fieldId++) {
@@ -108,7 +150,7 @@ class BlockCacheTest {
     List<Runnable> writes = new ArrayList<>();
     try (BlockCache cache =
         new BlockCache(
-            new BlockCache.Limits(0, 1 << 30, 1 << 20, 1),
+            new BlockCache.Limits(0, 1 << 30, 1 << 30, 1 << 20, 1),
             directory,
             Set.of(),
             writes::add,
@@ -186,7 +228,7 @@ class BlockCacheTest {
     long blockBytes = 32 << 20;
     try (BlockCache cache =
         new BlockCache(
-            new BlockCache.Limits(8 * blockBytes, 10 * blockBytes, 0, 1),
+            new BlockCache.Limits(8 * blockBytes, 10 * blockBytes, 10 * blockBytes, 0, 1),
             directory,
             Set.of(),
             Runnable::run,
@@ -219,7 +261,7 @@ class BlockCacheTest {
     double diskShare = 5.0 * BLOCK_BYTES / directory.toFile().getUsableSpace();
     try (BlockCache cache =
         new BlockCache(
-            new BlockCache.Limits(0, 1 << 30, Long.MAX_VALUE, diskShare),
+            new BlockCache.Limits(0, 1 << 30, 1 << 30, Long.MAX_VALUE, diskShare),
             directory,
             Set.of(),
             Runnable::run,
@@ -250,6 +292,7 @@ class BlockCacheTest {
     return new BlockCache(
         new BlockCache.Limits(
             (long) memoryBlockCount * BLOCK_BYTES,
+            1 << 30,
             (long) (memoryBlockCount + 2) * BLOCK_BYTES,
             (long) diskBlockCount * BLOCK_BYTES,
             1),
