@@ -11,6 +11,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.BackgroundSlowdown;
 import io.loglake.core.cluster.BucketRing;
 import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.cluster.QuietTableSlowdown;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
@@ -227,7 +228,10 @@ final class CompactionPlanner implements AutoCloseable {
         key,
         true,
         slotCount,
-        () -> policy.planLevel0Merge(files.listCandidates(nowMillis)),
+        () ->
+            policy.planLevel0Merge(
+                QuietTableDelay.scaleAges(
+                    files.listCandidates(nowMillis), QuietTableSlowdown.readFactor(catalog))),
         starter);
     startJobs(
         key,

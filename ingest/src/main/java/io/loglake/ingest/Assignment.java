@@ -1,5 +1,6 @@
 package io.loglake.ingest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.loglake.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,18 +13,40 @@ import java.util.Map;
  *
  * @param partitionsByWriter the partitions that one writer reads alone
  * @param stripesByPartition the partitions that several writers read
+ * @param isQuiet whether the partitions are read at intervals, and not continuously
  */
 public record Assignment(
     String topicName,
     String topicId,
     int partitionCount,
     Map<String, List<Integer>> partitionsByWriter,
-    Map<Integer, Stripes> stripesByPartition) {
+    Map<Integer, Stripes> stripesByPartition,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isQuiet) {
   /**
    * Offsets {@code i * length} up to {@code (i + 1) * length} belong to writer {@code i %
    * writerIds.size()}.
    */
   public record Stripes(List<String> writerIds, long length) {}
+
+  public Assignment(
+      String topicName,
+      String topicId,
+      int partitionCount,
+      Map<String, List<Integer>> partitionsByWriter,
+      Map<Integer, Stripes> stripesByPartition) {
+    this(topicName, topicId, partitionCount, partitionsByWriter, stripesByPartition, false);
+  }
+
+  /** Stripes wait for each other, so they are always read continuously. */
+  public Assignment withQuietTable(boolean isQuietTable) {
+    return new Assignment(
+        topicName,
+        topicId,
+        partitionCount,
+        partitionsByWriter,
+        stripesByPartition,
+        isQuietTable && stripesByPartition.isEmpty());
+  }
 
   public static VersionedProperty<Assignment> openProperty(Catalog catalog, long tableId) {
     return new VersionedProperty<>(

@@ -67,7 +67,7 @@ public final class IngestSettings {
       Setting.ofDuration(
               "writer.checkpoint_interval",
               "10s",
-              "Longest time between two checkpoints of a table on one writer.")
+              "Longest time between two checkpoints of a table on one writer. Many quiet tables extend theirs up to five times, but not beyond 50 s.")
           .requireRange("10ms", "1d");
   public static final Setting<Long> CHECKPOINT_SIZE =
       Setting.ofBytes(

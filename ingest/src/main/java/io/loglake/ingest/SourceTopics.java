@@ -380,14 +380,47 @@ public final class SourceTopics implements AutoCloseable {
                               List.of(name), new DescribeTopicsOptions().timeoutMs(timeoutMillis))
                           .allTopicNames())
               .get(name);
-      return Optional.ofNullable(description)
-          .map(found -> new Topic(name, found.topicId().toString(), found.partitions().size()));
+      return Optional.ofNullable(description).map(SourceTopics::toTopic);
     } catch (LogLakeException exception) {
       if (exception.getCause() instanceof UnknownTopicOrPartitionException) {
         return Optional.empty();
       }
       throw exception;
     }
+  }
+
+  /** Describes many topics at once. Omits those that Kafka lacks or refuses to describe. */
+  public Map<String, Topic> findTopics(Collection<String> names) {
+    Map<String, Topic> topics = new HashMap<>();
+    Map<String, KafkaFuture<TopicDescription>> descriptions = new HashMap<>();
+    try {
+      retryAfterTimeouts(
+          CALL_TIMEOUT_MILLIS,
+          timeoutMillis -> {
+            var result =
+                getAdmin()
+                    .describeTopics(names, new DescribeTopicsOptions().timeoutMs(timeoutMillis));
+            descriptions.putAll(result.topicNameValues());
+            return result.allTopicNames();
+          });
+    } catch (LogLakeException exception) {
+      if (!(exception.getCause() instanceof UnknownTopicOrPartitionException
+          || exception.getCause() instanceof AuthorizationException)) {
+        throw exception;
+      }
+    }
+    descriptions.forEach(
+        (name, description) -> {
+          if (description.isDone() && !description.isCompletedExceptionally()) {
+            topics.put(name, toTopic(awaitResult(description)));
+          }
+        });
+    return topics;
+  }
+
+  private static Topic toTopic(TopicDescription description) {
+    return new Topic(
+        description.name(), description.topicId().toString(), description.partitions().size());
   }
 
   public TopicOffsets getOffsets() {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -109,6 +110,16 @@ public final class TopicOffsets {
         timeout);
   }
 
+  /**
+   * Returns the last stable offset of each partition whose leader answers within {@code timeout}.
+   */
+  public Map<TopicPartition, Long> listStableOffsets(
+      List<TopicPartition> partitions, Duration timeout) {
+    return extractOffsets(
+        requestOffsets(
+            partitions, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED, timeout, _ -> {}));
+  }
+
   private static Map<Integer, ListOffsetsResultInfo> omitOutdatedResponses(
       Map<Integer, ListOffsetsResultInfo> responses, Map<Integer, Integer> minEpochs) {
     return Maps.filterEntries(
@@ -118,7 +129,7 @@ public final class TopicOffsets {
                 >= minEpochs.getOrDefault(response.getKey(), -1));
   }
 
-  private static Map<Integer, Long> extractOffsets(Map<Integer, ListOffsetsResultInfo> responses) {
+  private static <K> Map<K, Long> extractOffsets(Map<K, ListOffsetsResultInfo> responses) {
     return new HashMap<>(Maps.transformValues(responses, ListOffsetsResultInfo::offset));
   }
 
@@ -128,10 +139,29 @@ public final class TopicOffsets {
       OffsetSpec specification,
       IsolationLevel isolation,
       Duration timeout) {
-    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-    partitions.forEach(
-        partition -> request.put(new TopicPartition(topicName, partition), specification));
     Map<Integer, ListOffsetsResultInfo> offsets = new HashMap<>();
+    requestOffsets(
+            partitions.stream().map(partition -> new TopicPartition(topicName, partition)).toList(),
+            specification,
+            isolation,
+            timeout,
+            exception -> {
+              throw exception;
+            })
+        .forEach((partition, offset) -> offsets.put(partition.partition(), offset));
+    return offsets;
+  }
+
+  /** {@code errorHandler} receives the errors that a retry would repeat. */
+  private Map<TopicPartition, ListOffsetsResultInfo> requestOffsets(
+      List<TopicPartition> partitions,
+      OffsetSpec specification,
+      IsolationLevel isolation,
+      Duration timeout,
+      Consumer<LogLakeException> errorHandler) {
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    partitions.forEach(partition -> request.put(partition, specification));
+    Map<TopicPartition, ListOffsetsResultInfo> offsets = new HashMap<>();
     for (int timeoutMillis : SourceTopics.splitTimeout(timeout.toMillis())) {
       if (request.isEmpty()) {
         break;
@@ -140,16 +170,17 @@ public final class TopicOffsets {
           topics
               .getAdmin()
               .listOffsets(
-                  Map.copyOf(request), new ListOffsetsOptions(isolation).timeoutMs(timeoutMillis));
+                  new HashMap<>(request),
+                  new ListOffsetsOptions(isolation).timeoutMs(timeoutMillis));
       for (TopicPartition partition : List.copyOf(request.keySet())) {
         try {
-          offsets.put(partition.partition(), topics.awaitResult(result.partitionResult(partition)));
+          offsets.put(partition, topics.awaitResult(result.partitionResult(partition)));
         } catch (LogLakeException exception) {
           if (exception.getCause() instanceof TimeoutException) {
             continue;
           }
           if (exception.getErrorCode() != ErrorCode.UNAVAILABLE) {
-            throw exception;
+            errorHandler.accept(exception);
           }
         }
         request.remove(partition);

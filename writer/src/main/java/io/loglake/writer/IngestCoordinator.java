@@ -1,8 +1,10 @@
 package io.loglake.writer;
 
+import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.QuietTableSlowdown;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
@@ -13,6 +15,7 @@ import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +27,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +40,7 @@ final class IngestCoordinator implements AutoCloseable {
   private static final Duration ROUND_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(100);
   private static final Duration TRIM_INTERVAL = Duration.ofSeconds(5);
+  private static final int MAX_ROUNDS_PER_SAMPLE = 5;
 
   /** This many writers compete for the lease in every round, and about as many random others. */
   private static final int CANDIDATE_COUNT = 3;
@@ -50,6 +56,7 @@ final class IngestCoordinator implements AutoCloseable {
   private Map<String, Integer> lastWriters = Map.of();
   private long nextRoundNanos = System.nanoTime();
   private long nextLeaseAttemptNanos = System.nanoTime();
+  private long roundCount;
   private volatile boolean holdsLease;
 
   IngestCoordinator(WriterContext context) {
@@ -109,9 +116,11 @@ final class IngestCoordinator implements AutoCloseable {
     context.catalog().getNodes().stream()
         .filter(node -> node.roles().contains(Role.WRITER) && node.state() == NodeInfo.State.UP)
         .forEach(node -> writers.put(node.nodeId(), Math.max(1, node.coreCount())));
-    boolean isRoundDue = System.nanoTime() - nextRoundNanos >= 0 || !writers.equals(lastWriters);
+    boolean haveWritersChanged = !writers.equals(lastWriters);
+    boolean isRoundDue = System.nanoTime() - nextRoundNanos >= 0 || haveWritersChanged;
     try (CatalogSnapshot snapshot = context.catalog().openLocalSnapshot()) {
       if (isRoundDue) {
+        roundCount++;
         lastWriters = writers;
         nextRoundNanos = System.nanoTime() + ROUND_INTERVAL.toNanos();
         boolean isCandidate = holdsLease || isLeaseCandidate(writers.keySet());
@@ -129,15 +138,47 @@ final class IngestCoordinator implements AutoCloseable {
             .forEach(this::removeCoordinator);
       }
       if (holdsLease && context.topics().hasCluster()) {
-        coordinateConcurrently(
+        List<TableSnapshot> tables =
             snapshot.getTables().stream()
-                .filter(SourceTopics::hasTopic)
                 .filter(
                     table ->
-                        isRoundDue || !coordinators.containsKey(table.getDefinition().tableId()))
-                .toList(),
-            writers);
+                        !coordinators.containsKey(table.getDefinition().tableId())
+                            || haveWritersChanged
+                            || (isRoundDue && isSampleDue(table)))
+                .filter(SourceTopics::hasTopic)
+                .toList();
+        coordinateConcurrently(tables, writers);
+        if (isRoundDue && holdsLease) {
+          publishQuietTableSlowdown();
+        }
       }
+    }
+  }
+
+  /** The rounds of one checkpoint interval divide the quiet tables among them. */
+  private boolean isSampleDue(TableSnapshot table) {
+    long roundsPerSample =
+        Math.clamp(
+            context.checkpointInterval().dividedBy(ROUND_INTERVAL), 1, MAX_ROUNDS_PER_SAMPLE);
+    return (table.getDefinition().tableId() + roundCount) % roundsPerSample == 0
+        || !getCoordinator(table).isQuiet();
+  }
+
+  private void publishQuietTableSlowdown() {
+    int factor =
+        QuietTablePolicy.computeSlowdownFactor(
+            coordinators.values().stream()
+                .filter(coordinator -> coordinator.hasRecentRecords() && coordinator.isQuiet())
+                .count());
+    if (factor != QuietTableSlowdown.readFactor(context.catalog())) {
+      String key = QuietTableSlowdown.PROPERTY;
+      Catalog.Property published = context.catalog().getProperties(key).get(key);
+      context
+          .catalog()
+          .compareAndSetProperty(
+              key,
+              published == null ? 0 : published.version(),
+              factor == 1 ? null : Integer.toString(factor));
     }
   }
 
@@ -149,18 +190,39 @@ final class IngestCoordinator implements AutoCloseable {
 
   private void coordinateConcurrently(List<TableSnapshot> tables, Map<String, Integer> writers) {
     AtomicInteger successCount = new AtomicInteger();
+    Map<TableSnapshot, TableCoordinator> quietTables = new IdentityHashMap<>();
+    Map<TableSnapshot, TableCoordinator> busyTables = new IdentityHashMap<>();
+    for (TableSnapshot table : tables) {
+      TableCoordinator coordinator = getCoordinator(table);
+      (coordinator.isQuiet() ? quietTables : busyTables).put(table, coordinator);
+    }
+    int tableCount = coordinators.size();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (TableSnapshot table : tables) {
-        TableCoordinator coordinator =
-            coordinators.computeIfAbsent(
-                table.getDefinition().tableId(), _ -> createCoordinator(table.getDefinition()));
-        threads.execute(
+      BiConsumer<Map<TableSnapshot, TableCoordinator>, Map<String, TopicSample>> starter =
+          (group, samples) ->
+              group.forEach(
+                  (table, coordinator) ->
+                      threads.execute(
+                          () ->
+                              runLoggingFailure(
+                                  () -> {
+                                    coordinator.coordinateTable(
+                                        table,
+                                        writers,
+                                        tableCount,
+                                        samples.get(getTopicName(table)));
+                                    successCount.incrementAndGet();
+                                  })));
+      starter.accept(busyTables, Map.of());
+      if (!quietTables.isEmpty()) {
+        Set<String> topicNames =
+            quietTables.keySet().stream()
+                .map(IngestCoordinator::getTopicName)
+                .collect(Collectors.toSet());
+        runLoggingFailure(
             () ->
-                runLoggingFailure(
-                    () -> {
-                      coordinator.coordinateTable(table, writers);
-                      successCount.incrementAndGet();
-                    }));
+                starter.accept(
+                    quietTables, TopicSample.fetchSamples(context.topics(), topicNames)));
       }
     }
     if (!tables.isEmpty() && successCount.get() == 0 && writers.size() > 1) {
@@ -169,6 +231,15 @@ final class IngestCoordinator implements AutoCloseable {
       holdsLease = false;
       context.catalog().releaseLease(LEASE_NAME);
     }
+  }
+
+  private static String getTopicName(TableSnapshot table) {
+    return SourceTopics.getTopicName(table.getDefinition());
+  }
+
+  private TableCoordinator getCoordinator(TableSnapshot table) {
+    return coordinators.computeIfAbsent(
+        table.getDefinition().tableId(), _ -> createCoordinator(table.getDefinition()));
   }
 
   private TableCoordinator createCoordinator(TableDefinition table) {

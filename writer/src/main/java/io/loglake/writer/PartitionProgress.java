@@ -11,8 +11,8 @@ final class PartitionProgress {
   /** An exclusion outlasts the stall by this many times {@code stallNanos}. */
   static final int EXCLUSION_STALL_COUNT = 3;
 
-  private final long stallNanos;
   private final Set<String> excludedWriterIds = new HashSet<>();
+  private long stallNanos;
   private @Nullable String writerId;
   private @Nullable String lastCause;
   private long committedOffset = -1;
@@ -27,6 +27,14 @@ final class PartitionProgress {
   PartitionProgress(long stallNanos, long nowNanos) {
     this.stallNanos = stallNanos;
     sampleNanos = progressNanos = writerProgressNanos = lastStallNanos = nowNanos;
+  }
+
+  /** A change restarts the timeout. */
+  void setStallNanos(long nanos) {
+    if (nanos != stallNanos) {
+      stallNanos = nanos;
+      progressNanos = writerProgressNanos = sampleNanos;
+    }
   }
 
   /**

@@ -187,6 +187,13 @@ final class PartitionTask {
     return current != null && current.isValid();
   }
 
+  void recordLag(long recordCount) {
+    lagRecords = recordCount;
+    if (recordCount == 0 && session instanceof ReadSession current) {
+      current.recordLogEnd();
+    }
+  }
+
   void invalidateSession() {
     ReadSession current = session;
     if (current != null) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadSession {
   final PartitionShare share;
   private volatile boolean isValid = true;
+  private volatile boolean hasReachedLogEnd;
 
   /** The committed offset that the session's next commit expects, or -1 while one is in flight. */
   private volatile long expectedCommittedOffset;
@@ -78,6 +79,15 @@ final class ReadSession {
 
   void invalidate() {
     isValid = false;
+  }
+
+  /** Returns whether any fetch of this session has reached the last stable offset. */
+  boolean hasReachedLogEnd() {
+    return hasReachedLogEnd;
+  }
+
+  void recordLogEnd() {
+    hasReachedLogEnd = true;
   }
 
   long getExpectedCommittedOffset() {

@@ -207,7 +207,8 @@ final class SourceReader {
         switch (result) {
           case FetchResult.Batches batches -> convertBatches(task, batches);
           case FetchResult.AwaitingMarker awaiting -> task.failure = awaiting.formatCause();
-          case FetchResult.Failed _, FetchResult.Idle _ -> {}
+          case FetchResult.Idle _ -> task.recordLag(0);
+          case FetchResult.Failed _ -> {}
           case FetchResult.OutOfRange _, FetchResult.Diverged _ ->
               endSession(task, () -> sessionStarter.handleMissingPosition(task, result));
         }
@@ -271,7 +272,7 @@ final class SourceReader {
         break;
       }
     }
-    task.lagRecords = result.lagRecords();
+    task.recordLag(result.lagRecords());
     task.recentRecordCount.addAndGet(task.position.nextOffset() - startOffset);
     if (task.position.nextOffset() == stripeEnd) {
       appendSegment();

@@ -1,6 +1,7 @@
 package io.loglake.writer;
 
 import com.google.common.hash.Hashing;
+import io.loglake.core.cluster.QuietTableSlowdown;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
@@ -56,6 +57,7 @@ final class TableCoordinator {
   private Set<String> previousWriterIds = Set.of();
   private long nextRebalanceNanos = System.nanoTime();
   private Optional<String> topicError = Optional.empty();
+  private long activeUntilNanos = System.nanoTime();
   private volatile long lagRecords;
   private volatile int stoppedPartitionCount;
   private volatile int stalledPartitionCount;
@@ -90,10 +92,28 @@ final class TableCoordinator {
     return stalledPartitionCount;
   }
 
-  void coordinateTable(TableSnapshot table, Map<String, Integer> coreCountsByWriter) {
+  boolean isQuiet() {
+    return property.read().value() instanceof Assignment assignment && assignment.isQuiet();
+  }
+
+  boolean hasRecentRecords() {
+    return System.nanoTime() - activeUntilNanos < 0;
+  }
+
+  /**
+   * @param tableCount the number of tables with a topic
+   * @param sample null to make this call ask Kafka
+   */
+  void coordinateTable(
+      TableSnapshot table,
+      Map<String, Integer> coreCountsByWriter,
+      int tableCount,
+      @Nullable TopicSample sample) {
     TableDefinition definition = table.getDefinition();
     Optional<SourceTopics.Topic> foundTopic =
-        context.topics().findTopic(SourceTopics.getTopicName(definition));
+        sample != null
+            ? Optional.of(sample.topic())
+            : context.topics().findTopic(SourceTopics.getTopicName(definition));
     Optional<String> error = IngestAdmin.findTopicError(table, foundTopic);
     if (error.isPresent() && !error.equals(topicError)) {
       LOG.error(
@@ -116,7 +136,11 @@ final class TableCoordinator {
     boolean areRatesKnown = !histories.isEmpty();
     VersionedProperty.Entry<Assignment> entry = property.read();
     Assignment previous = entry.value();
-    double[] rates = measureRates(table, topic, previous);
+    Map<Integer, Long> endOffsets =
+        sample != null
+            ? sample.endOffsets()
+            : context.topics().getOffsets().listOffsets(topic, OffsetSpec.latest(), OFFSET_TIMEOUT);
+    double[] rates = measureRates(table, topic, endOffsets, previous);
     publishStalls(definition.tableId());
     if (!areRatesKnown && previous != null && previous.topicId().equals(topic.topicId())) {
       // A new coordinator needs a second sample of the offsets before it moves anything.
@@ -129,19 +153,25 @@ final class TableCoordinator {
         (partition, history) ->
             excludedWritersByPartition.put(
                 partition, history.progress.updateExcludedWriters(availableWriters.keySet())));
+    double totalRate = Arrays.stream(rates).sum();
+    int splitRate = context.node().settings().get(IngestSettings.SPLIT_RATE);
+    boolean isQuiet = QuietTablePolicy.isQuiet(tableCount, totalRate, splitRate, isQuiet());
+    updateWriterLimit(2 * totalRate / splitRate);
     Map<String, Integer> writers =
         selectWriters(
             definition,
             availableWriters,
-            Arrays.stream(rates).sum(),
-            excludedWritersByPartition.values().stream().mapToInt(Set::size).max().orElse(0) + 1);
+            Math.max(
+                isQuiet ? 1 : writerLimit,
+                excludedWritersByPartition.values().stream().mapToInt(Set::size).max().orElse(0)
+                    + 1));
     PartitionAssigner assigner =
         new PartitionAssigner(
             topic,
             writers,
             excludedWritersByPartition,
             rates,
-            context.node().settings().get(IngestSettings.SPLIT_RATE),
+            splitRate,
             context.checkpointInterval());
     if (previous != null
         && assigner.isComplete(previous)
@@ -150,31 +180,32 @@ final class TableCoordinator {
       return;
     }
     previousWriterIds = writers.keySet();
-    Assignment assignment = assigner.computeAssignment(previous);
+    Assignment assignment = assigner.computeAssignment(previous).withQuietTable(isQuiet);
     if (!assignment.equals(previous) && property.compareAndSet(entry.version(), assignment)) {
       nextRebalanceNanos =
           System.nanoTime()
               + context.checkpointInterval().multipliedBy(previous == null ? 0 : 2).toNanos();
 
       LOG.info(
-          "Assigned table {}: partitions={}, writers={}, stripes={}",
+          "Assigned table {}: partitions={}, writers={}, quiet={}, stripes={}",
           definition.name(),
           topic.partitionCount(),
           writers.size(),
+          assignment.isQuiet(),
           assignment.stripesByPartition());
     }
   }
 
-  /**
-   * Gives a table with little traffic few writers, because each one writes a file per interval.
-   * Rendezvous hashing spreads such tables over the writers.
-   */
-  private Map<String, Integer> selectWriters(
-      TableDefinition table, Map<String, Integer> writers, double totalRate, int minWriterCount) {
-    double neededCount = 2 * totalRate / context.node().settings().get(IngestSettings.SPLIT_RATE);
+  /** Gives a table with little traffic few writers, because each one writes a file per interval. */
+  private void updateWriterLimit(double neededCount) {
     if (neededCount > writerLimit || neededCount < writerLimit / 8.0) {
       writerLimit = Math.clamp((long) (2 * neededCount), MIN_WRITER_COUNT, Integer.MAX_VALUE);
     }
+  }
+
+  /** Rendezvous hashing spreads the tables over the writers. */
+  private static Map<String, Integer> selectWriters(
+      TableDefinition table, Map<String, Integer> writers, int writerCount) {
     return writers.entrySet().stream()
         .sorted(
             Comparator.comparingInt(
@@ -182,7 +213,7 @@ final class TableCoordinator {
                     Hashing.murmur3_32_fixed()
                         .hashUnencodedChars(table.tableId() + writer.getKey())
                         .asInt()))
-        .limit(Math.max(writerLimit, minWriterCount))
+        .limit(writerCount)
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
@@ -190,19 +221,24 @@ final class TableCoordinator {
    * Returns the records a second to read from each partition; 0 for one that cannot be read yet.
    */
   private double[] measureRates(
-      TableSnapshot table, SourceTopics.Topic topic, @Nullable Assignment assignment) {
+      TableSnapshot table,
+      SourceTopics.Topic topic,
+      Map<Integer, Long> endOffsets,
+      @Nullable Assignment assignment) {
     List<List<String>> writerIds = assignment == null ? List.of() : assignment.listWriterIds();
-    Map<Integer, Long> endOffsets =
-        context.topics().getOffsets().listOffsets(topic, OffsetSpec.latest(), OFFSET_TIMEOUT);
     Set<Integer> stoppedPartitions = StoppedPartition.findAll(context.catalog(), table).keySet();
     Map<String, StallReport> stallReports =
         StallReport.findAll(context.catalog(), table.getDefinition().tableId());
     long nowNanos = System.nanoTime();
-    double intervalSeconds = context.checkpointInterval().toMillis() / 1000.0;
+    Duration commitInterval = getMaxCommitInterval();
+    double intervalSeconds = commitInterval.toMillis() / 1000.0;
+    long stallNanos = getStallNanos();
+    boolean hasRecords = false;
     double[] rates = new double[topic.partitionCount()];
     for (int partition = 0; partition < rates.length; partition++) {
       PartitionHistory history =
-          histories.computeIfAbsent(partition, _ -> new PartitionHistory(getStallNanos()));
+          histories.computeIfAbsent(partition, _ -> new PartitionHistory(stallNanos));
+      history.progress.setStallNanos(stallNanos);
       Long endOffset = endOffsets.get(partition);
       if (endOffset != null) {
         double seconds = (nowNanos - history.sampleNanos) / 1e9;
@@ -212,6 +248,7 @@ final class TableCoordinator {
             (rate - history.arrivalRate)
                 * (history.arrivalRate == 0 ? 1 : Math.min(1, seconds / RATE_SECONDS));
         history.endOffset = endOffset;
+        hasRecords |= rate > 0;
         history.sampleNanos = nowNanos;
       }
       SourcePosition position = table.getSourcePositions().get(partition);
@@ -234,20 +271,31 @@ final class TableCoordinator {
         report.findCause(partition).ifPresent(history.progress::recordStallCause);
       }
       if (position != null && !stoppedPartitions.contains(partition)) {
+        hasRecords |= history.lagRecords > 0;
         rates[partition] =
             history.arrivalRate
                 + Math.max(0, history.lagRecords - 2 * intervalSeconds * history.arrivalRate)
                     / DRAIN_SECONDS;
       }
     }
+    if (hasRecords) {
+      activeUntilNanos = nowNanos + commitInterval.toNanos();
+    }
     lagRecords = histories.values().stream().mapToLong(history -> history.lagRecords).sum();
     stoppedPartitionCount = stoppedPartitions.size();
     return rates;
   }
 
+  private Duration getMaxCommitInterval() {
+    return QuietTablePolicy.computeReadInterval(
+        context.checkpointInterval(), isQuiet() ? QuietTableSlowdown.MAX_FACTOR : 1);
+  }
+
   private long getStallNanos() {
-    return Math.max(
-        MIN_STALL_TIME.toNanos(), STALL_INTERVAL_COUNT * context.checkpointInterval().toNanos());
+    return getMaxCommitInterval().minus(context.checkpointInterval()).toNanos()
+        + Math.max(
+            MIN_STALL_TIME.toNanos(),
+            STALL_INTERVAL_COUNT * context.checkpointInterval().toNanos());
   }
 
   /** Covers the stalls for which a writer reports no error, such as a call that never returns. */

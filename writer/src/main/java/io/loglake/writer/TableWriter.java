@@ -42,16 +42,41 @@ final class TableWriter implements AutoCloseable {
   private final Map<ReadSession, Long> aheadSinceNanos = new HashMap<>();
   private @Nullable Assignment assignment;
 
-  TableWriter(WriterContext context, TableDefinition table, String topicId) {
+  private TableWriter(
+      WriterContext context, TableDefinition table, String topicId, Duration linger) {
     this.context = context;
     this.table = table;
     this.topicId = topicId;
-    wholePartitions =
-        new ReaderGroup(
-            context,
-            table,
-            topicId,
-            Collections.min(List.of(IDLE_LINGER, context.checkpointInterval())));
+    wholePartitions = new ReaderGroup(context, table, topicId, linger);
+  }
+
+  static TableWriter createContinuous(
+      WriterContext context, TableDefinition table, String topicId) {
+    return new TableWriter(
+        context,
+        table,
+        topicId,
+        Collections.min(List.of(IDLE_LINGER, context.checkpointInterval())));
+  }
+
+  /**
+   * The rows of all partitions wait for {@link #tryFinish}, for at most one checkpoint interval.
+   */
+  static TableWriter createForSingleRead(
+      WriterContext context, TableDefinition table, String topicId) {
+    return new TableWriter(context, table, topicId, context.checkpointInterval());
+  }
+
+  /** Returns whether each partition is stopped, or has a valid session that reached the log end. */
+  boolean hasReachedLogEnd(TableSnapshot snapshot) {
+    Set<Integer> stoppedPartitions = StoppedPartition.findAll(context.catalog(), snapshot).keySet();
+    return wholePartitions.getTasks().stream()
+        .allMatch(
+            task ->
+                stoppedPartitions.contains(task.share.partition())
+                    || (task.session instanceof ReadSession session
+                        && session.isValid()
+                        && session.hasReachedLogEnd()));
   }
 
   /**

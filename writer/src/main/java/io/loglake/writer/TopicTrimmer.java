@@ -8,6 +8,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.ingest.Assignment;
 import io.loglake.ingest.IngestSettings;
 import io.loglake.ingest.PositionFingerprints;
 import io.loglake.ingest.SourceTopics;
@@ -35,9 +36,15 @@ final class TopicTrimmer {
 
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(5);
 
+  /** The topic of quiet tables is trimmed once in this many times {@code kafka.trim_delay}. */
+  private static final int QUIET_TOPIC_DELAY_FACTOR = 5;
+
+  private static final Duration MAX_QUIET_BASE_DELAY = Duration.ofMinutes(2);
+
   private final WriterContext context;
   private final long delayNanos;
   private final Deque<Backup> backups = new ArrayDeque<>();
+  private long nextQuietTrimNanos = System.nanoTime();
   private final RateLimiter warningLimiter = RateLimiter.create(1.0 / 3600);
 
   private record Backup(
@@ -91,6 +98,13 @@ final class TopicTrimmer {
 
   /** After a restore, {@code newestBackup} can have lower positions than {@code backup}. */
   private void trimBelowBackups(Backup backup, Backup newestBackup) {
+    boolean skipsQuietTopics = System.nanoTime() - nextQuietTrimNanos < 0;
+    if (!skipsQuietTopics) {
+      nextQuietTrimNanos =
+          System.nanoTime()
+              + Math.min(delayNanos, MAX_QUIET_BASE_DELAY.toNanos()) * QUIET_TOPIC_DELAY_FACTOR;
+    }
+    boolean isComplete = true;
     try (CatalogSnapshot latest = context.catalog().openLatestSnapshot()) {
       for (var tablesOfTopic :
           latest.getTables().stream()
@@ -98,6 +112,10 @@ final class TopicTrimmer {
               .collect(
                   Collectors.groupingBy(table -> SourceTopics.getTopicName(table.getDefinition())))
               .entrySet()) {
+        if (skipsQuietTopics && tablesOfTopic.getValue().stream().allMatch(this::allowsLateTrim)) {
+          isComplete = false;
+          continue;
+        }
         try {
           Optional<SourceTopics.Topic> foundTopic =
               context.topics().findTopic(tablesOfTopic.getKey());
@@ -107,13 +125,24 @@ final class TopicTrimmer {
               .ifPresent(topic -> trimTopic(topic, tablesOfTopic.getValue(), backup, newestBackup));
         } catch (LogLakeException exception) {
           LOG.warn("Cannot trim topic {}: {}", tablesOfTopic.getKey(), exception.getMessage());
-          // The next call retries, even if no newer backup is written.
-          if (!backup.equals(backups.peekFirst())) {
-            backups.addFirst(backup);
-          }
+          isComplete = false;
         }
       }
     }
+    if (!isComplete) {
+      // The next call retries, even if no newer backup is written.
+      backups.addFirst(backup);
+    }
+  }
+
+  /** The records of deleted rows have a deadline. */
+  private boolean allowsLateTrim(TableSnapshot table) {
+    return table.getErasureVersion() == 0
+        && Assignment.openProperty(context.catalog(), table.getDefinition().tableId())
+                .read()
+                .value()
+            instanceof Assignment assignment
+        && assignment.isQuiet();
   }
 
   private void trimTopic(

@@ -9,21 +9,21 @@ import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.FileSettings;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
-import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
-import io.loglake.ingest.Assignment;
 import io.loglake.ingest.BrokerProbe;
 import io.loglake.ingest.CheckpointWriter;
 import io.loglake.ingest.IngestSettings;
 import io.loglake.ingest.SourceTopics;
-import io.loglake.ingest.VersionedProperty;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcServer;
 import io.loglake.slices.SlicePublisher;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -44,19 +44,26 @@ public final class WriterService implements AutoCloseable {
 
   private static final int MIN_CHECKPOINTS_IN_MEMORY = 3;
 
+  /** Limits the threads and connections of the quiet tables that become due together. */
+  private static final int MIN_READS_PER_MAINTENANCE = 5;
+
+  private static final int MAX_QUEUED_MAINTENANCE_COUNT = 200;
+
   private final WriterContext context;
   private final IngestCoordinator coordinator;
   private final StallPublisher stallPublisher;
   private final ScheduledExecutorService supervisor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("ingest-supervisor").factory());
-  private final Map<Long, VersionedProperty<Assignment>> assignments = new HashMap<>();
-  private final Map<Long, TableWriter> tableWriters = new HashMap<>();
+  private final OffsetPoller poller;
+  private final Map<Long, TableSupervisor> tables = new HashMap<>();
+  private final SequencedSet<TableSupervisor> readQueue = new LinkedHashSet<>();
   private volatile int taskCount;
 
   private WriterService(WriterContext context) {
     this.context = context;
     coordinator = new IngestCoordinator(context);
+    poller = new OffsetPoller(context);
     stallPublisher = new StallPublisher(context);
   }
 
@@ -100,6 +107,7 @@ public final class WriterService implements AutoCloseable {
             MAINTENANCE_INTERVAL.toMillis(),
             TimeUnit.MILLISECONDS);
     service.coordinator.start();
+    service.poller.start();
     service.stallPublisher.start();
     return service;
   }
@@ -109,60 +117,52 @@ public final class WriterService implements AutoCloseable {
   public void close() {
     coordinator.close();
     stallPublisher.close();
+    poller.close();
     supervisor.close();
     long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
-    while (!tableWriters.values().stream().filter(writer -> !writer.tryFinish()).toList().isEmpty()
+    while (!tables.values().stream().filter(table -> !table.tryFinish()).toList().isEmpty()
         && System.nanoTime() - deadlineNanos < 0) {
       Uninterruptibles.sleepUninterruptibly(MAINTENANCE_INTERVAL.dividedBy(4));
     }
-    tableWriters.values().forEach(TableWriter::close);
+    tables.values().forEach(TableSupervisor::close);
     context.encodingExecutor().shutdownNow();
     context.topics().close();
   }
 
   private void runMaintenance() {
     try (CatalogSnapshot snapshot = context.catalog().openLocalSnapshot()) {
-      for (long tableId : List.copyOf(assignments.keySet())) {
+      for (long tableId : List.copyOf(tables.keySet())) {
         if (snapshot.findTable(tableId).isEmpty()) {
-          assignments.remove(tableId);
-          closeTableWriter(tableId);
+          Objects.requireNonNull(tables.remove(tableId)).close();
         }
       }
       snapshot.getTables().forEach(this::maintainTable);
-      taskCount = tableWriters.values().stream().mapToInt(TableWriter::getTaskCount).sum();
+      startQueuedReads();
+      taskCount = tables.values().stream().mapToInt(TableSupervisor::getTaskCount).sum();
       stallPublisher.setFailures(
-          Map.copyOf(Maps.transformValues(tableWriters, TableWriter::listFailures)));
+          Map.copyOf(Maps.transformValues(tables, TableSupervisor::listFailures)));
     } catch (RuntimeException exception) {
       LOG.warn("Writer maintenance failed", exception);
     }
   }
 
-  private void maintainTable(TableSnapshot table) {
-    TableDefinition definition = table.getDefinition();
-    long tableId = definition.tableId();
-    Assignment assignment =
-        assignments
-            .computeIfAbsent(tableId, _ -> Assignment.openProperty(context.catalog(), tableId))
-            .read()
-            .value();
-    if (assignment == null
-        || !assignment.topicName().equals(SourceTopics.getTopicName(definition))) {
-      closeTableWriter(tableId);
-      return;
+  private void maintainTable(TableSnapshot snapshot) {
+    TableSupervisor table =
+        tables.computeIfAbsent(
+            snapshot.getDefinition().tableId(),
+            _ -> new TableSupervisor(context, poller, snapshot));
+    table.runMaintenance(snapshot);
+    if (table.isAwaitingRead()) {
+      readQueue.add(table);
     }
-    TableWriter writer = tableWriters.get(tableId);
-    if (writer != null && !writer.isCurrent(definition, assignment.topicId())) {
-      closeTableWriter(tableId);
-    }
-    tableWriters
-        .computeIfAbsent(tableId, _ -> new TableWriter(context, definition, assignment.topicId()))
-        .runMaintenance(table, assignment);
   }
 
-  private void closeTableWriter(long tableId) {
-    TableWriter writer = tableWriters.remove(tableId);
-    if (writer != null) {
-      writer.close();
+  private void startQueuedReads() {
+    readQueue.removeIf(table -> !table.isAwaitingRead());
+    int maxCount =
+        Math.max(MIN_READS_PER_MAINTENANCE, tables.size() / MAX_QUEUED_MAINTENANCE_COUNT);
+    for (int count = 0; count < maxCount && !readQueue.isEmpty(); count++) {
+      readQueue.removeFirst().startRead();
     }
   }
 }

@@ -164,9 +164,13 @@ public final class TestCluster implements AutoCloseable {
     setWriterState(nodeId, NodeInfo.State.DOWN);
   }
 
+  public void stopWriters() {
+    List.copyOf(writers.keySet()).forEach(this::stopWriter);
+  }
+
   /** Stops the writers and drops the tables. Kafka keeps running. */
   public void reset() {
-    List.copyOf(writers.keySet()).forEach(this::stopWriter);
+    stopWriters();
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       snapshot.getTables().forEach(table -> catalog.dropTable(table.getDefinition().name()));
     }
@@ -285,7 +289,7 @@ public final class TestCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    List.copyOf(writers.keySet()).forEach(this::stopWriter);
+    stopWriters();
     topics.close();
     if (kafka != null) {
       kafka.close();

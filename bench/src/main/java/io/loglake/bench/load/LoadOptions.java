@@ -60,13 +60,24 @@ public final class LoadOptions {
           "Answers to keep for the oracle; varied clients add a quarter. Default: ${DEFAULT-VALUE}.")
   int sampleCount = 240;
 
+  @Option(
+      names = "--quiet-tables",
+      paramLabel = "N",
+      description =
+          "Further tables, which get one record a second each. Default: ${DEFAULT-VALUE}.")
+  int quietTableCount;
+
   public LoadOptions(Duration defaultDuration) {
     duration = defaultDuration;
   }
 
   public void validate() {
     Benchmarks.requireValid(
-        duration.toSeconds() >= 1 && lookupsPerSecond >= 0 && ingestFactor >= 0 && sampleCount >= 0,
+        duration.toSeconds() >= 1
+            && lookupsPerSecond >= 0
+            && ingestFactor >= 0
+            && sampleCount >= 0
+            && quietTableCount >= 0,
         "Expected --duration of at least 1s and no negative count or rate");
   }
 }

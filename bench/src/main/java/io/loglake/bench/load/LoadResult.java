@@ -28,6 +28,7 @@ public record LoadResult(
     long lastArrivalMillis,
     int scanClientCount,
     int connectionCount,
+    QuietTables quietTables,
     List<QueryTiming> queries,
     List<FreshnessProbe> probes,
     List<IngestState> ingestStates,
@@ -37,6 +38,9 @@ public record LoadResult(
     List<Long> finalMergeMillis,
     List<Sample> samples,
     Map<String, ErrorCount> errors) {
+  /** {@code freshness} is the time from a record's acknowledgement to its commit. */
+  public record QuietTables(int tableCount, Latencies freshness, double filesPerDay) {}
+
   public static List<Sample> listSamples(List<LoadResult> parts) {
     return parts.stream().flatMap(part -> part.samples().stream()).toList();
   }
@@ -50,6 +54,7 @@ public record LoadResult(
         lastArrivalMillis,
         scanClientCount,
         connectionCount,
+        quietTables,
         List.of(),
         List.of(),
         List.of(),

@@ -39,6 +39,9 @@ public final class LoadRun {
     Dataset dataset = table.getDataset();
     ErrorLog errors = new ErrorLog();
     List<String> urls = NodeAddresses.listSqlUrls(table.getCluster());
+    var quietTables =
+        new QuietTablesLoad(table, part.index == 0 ? options.quietTableCount : 0, errors);
+    quietTables.createTables(urls);
     IngestLoad ingest = new IngestLoad(table, part, options.ingestFactor, errors);
     // A poll that waited for a dead machine would make all records look stale.
     List<String> pollUrls = urls.stream().map(url -> url + "&socketTimeout=5").toList();
@@ -85,6 +88,7 @@ public final class LoadRun {
             () -> monitor.recordCounters(schedule),
             () -> monitor.recordCacheSizes(schedule));
       }
+      var quietResult = executor.submit(() -> quietTables.runLoad(schedule));
       tasks.stream().map(executor::submit).toList().forEach(Futures::await);
       return new LoadResult(
           part.index,
@@ -94,6 +98,7 @@ public final class LoadRun {
           ingest.getLastArrivalMillis(),
           scanClientCount,
           queries.getConnectionCount(),
+          Futures.await(quietResult),
           queries.getTimings(),
           ingest.getProbes(),
           ingest.getStates(),

@@ -25,6 +25,7 @@ record PeakReport(
     Latencies variedLookups,
     Map<String, Latencies> variedByShape,
     Phases phases,
+    LoadResult.QuietTables quietTables,
     @JsonUnwrapped RunSummary run) {
   static PeakReport create(List<LoadResult> parts, List<List<PartialAnswer>> oracleParts) {
     LoadResult first = parts.getFirst();
@@ -50,6 +51,7 @@ record PeakReport(
             first.schedule(),
             parts.stream().flatMap(part -> part.queries().stream()).toList(),
             first.tableStates()),
+        first.quietTables(),
         RunSummary.create(parts, oracleParts, List.of(QueryClass.FUNNEL, QueryClass.CAMPAIGN)));
   }
 }

@@ -126,6 +126,11 @@ final class ReportOptions {
         Target.ofSeconds(Math.max(report.funnel().p50(), report.campaign().p50()), 8, 4),
         Target.ofSeconds(report.scanP99Seconds(), 16, 8));
     table.addRow(
+        "Quiet tables (floor for 1,000): freshness p99 / files a day",
+        report.quietTables().tableCount() > 0,
+        Target.ofSeconds(report.quietTables().freshness().p99(), 60, 20),
+        Target.ofCount(report.quietTables().filesPerDay(), 2_000_000, 100_000));
+    table.addRow(
         "1,000 one-core nodes, same load: scan p99",
         report.run().nodeCount() >= 900,
         Target.ofSeconds(report.scanP99Seconds(), 8, 2.5));

@@ -2,6 +2,7 @@ package io.loglake.bench.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.bench.common.Latencies;
 import io.loglake.bench.load.LoadResult;
 import io.loglake.bench.load.LoadResult.QueryTiming;
 import io.loglake.bench.load.LoadResult.TableState;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 
 class HistoryReportTest {
@@ -64,6 +66,7 @@ class HistoryReportTest {
             0,
             200,
             2000,
+            new LoadResult.QuietTables(0, Latencies.summarize(DoubleStream.empty()), 0),
             queries,
             List.of(),
             List.of(),
