@@ -84,9 +84,10 @@ class KafkaDisk {
       return;
     }
     long capacityBytes = usableBytes + logs.stream().mapToLong(UnifiedLog::size).sum();
+    long maxSegmentBytes =
+        Math.max(MIN_SEGMENT_BYTES, (capacityBytes - getReserveBytes()) / segmentCount);
     for (UnifiedLog log : logs) {
-      if (log.activeSegment().size()
-          > Math.max(MIN_SEGMENT_BYTES, (capacityBytes - getReserveBytes()) / segmentCount)) {
+      if (log.activeSegment().size() > maxSegmentBytes) {
         log.roll();
       }
     }
