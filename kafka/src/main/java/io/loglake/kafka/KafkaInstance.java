@@ -1,10 +1,13 @@
 package io.loglake.kafka;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Throwables;
 import io.loglake.kafka.log.LogWitness;
 import io.loglake.kafka.patch.MarkerRetainingBroker;
 import io.loglake.kafka.patch.TransactionStartTimes;
 import io.loglake.kafka.patch.ValidatingReplicaManager;
 import io.loglake.kafka.patch.WitnessRaftLog;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +28,7 @@ import org.apache.kafka.raft.QuorumConfig;
 import org.apache.kafka.server.ProcessRole;
 import org.apache.kafka.server.ServerSocketFactory;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.apache.kafka.server.fault.FaultHandler;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -42,6 +46,7 @@ final class KafkaInstance implements AutoCloseable {
   private final @Nullable ControllerServer controller;
   private volatile boolean isControllerRunning;
   private volatile boolean isBrokerRunning;
+  private volatile boolean isControllerStopping;
   private long endOffsetSum;
 
   KafkaInstance(
@@ -61,7 +66,7 @@ final class KafkaInstance implements AutoCloseable {
             CompletableFuture.completedFuture(
                 QuorumConfig.parseVoterConnections(configuration.quorumConfig().voters())),
             List.of(),
-            new StandardFaultHandlerFactory(),
+            this::createFaultHandler,
             ServerSocketFactory.INSTANCE) {
           /** Scala's setter, which Kafka calls before it starts {@code manager}. */
           @Override
@@ -77,6 +82,22 @@ final class KafkaInstance implements AutoCloseable {
         configuration.processRoles().contains(ProcessRole.ControllerRole)
             ? new ControllerServer(sharedServer, KafkaRaftServer.configSchema(), storage._2())
             : null;
+  }
+
+  /**
+   * A stopping controller closes the metadata log before the threads that read it. Kafka would halt
+   * the process for their failed reads, with the other roles of this node.
+   */
+  private FaultHandler createFaultHandler(String name, boolean isFatal, Runnable action) {
+    return (message, cause) -> {
+      boolean isReadAfterClose =
+          isControllerStopping
+              && cause != null
+              && Throwables.getRootCause(cause) instanceof ClosedChannelException;
+      return new StandardFaultHandlerFactory()
+          .build(name, isFatal && !isReadAfterClose, action)
+          .handleFault(message, cause);
+    };
   }
 
   /** Starts the controller, if this node has one. */
@@ -99,6 +120,11 @@ final class KafkaInstance implements AutoCloseable {
     if (!isBrokerRunning && broker.brokerState() == BrokerState.STARTING) {
       broker.lifecycleManager().beginShutdown();
     }
+  }
+
+  @VisibleForTesting
+  SharedServer getSharedServer() {
+    return sharedServer;
   }
 
   boolean isBrokerRunning() {
@@ -140,6 +166,7 @@ final class KafkaInstance implements AutoCloseable {
       broker.shutdown(CONTROLLED_SHUTDOWN_TIMEOUT);
     } finally {
       if (controller != null) {
+        isControllerStopping = true;
         controller.shutdown();
       }
     }

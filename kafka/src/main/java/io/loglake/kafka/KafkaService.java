@@ -485,7 +485,7 @@ public final class KafkaService implements AutoCloseable {
     return findKafka().map(KafkaInstance::getLogs).orElse(Set.of());
   }
 
-  private Optional<KafkaInstance> findKafka() {
+  Optional<KafkaInstance> findKafka() {
     return Optional.ofNullable(run).map(Run::kafka);
   }
 
