@@ -61,9 +61,9 @@ final class ColumnChunkWriter {
   private long uncompressedBytes;
   private long sizeBytes;
 
-  ColumnChunkWriter(Leaf leaf, int level, int maxDictionaryBytes) {
-    manyKeySelector = new EncodingSelector(level);
-    singleKeySelector = new EncodingSelector(level);
+  ColumnChunkWriter(Leaf leaf, int level, int maxDictionaryBytes, double decodingWeight) {
+    manyKeySelector = new EncodingSelector(level, decodingWeight);
+    singleKeySelector = new EncodingSelector(level, decodingWeight);
     selector = manyKeySelector;
     this.leaf = leaf;
     levels = new PageLevels(leaf);

@@ -55,6 +55,10 @@ public final class DataFileWriter {
   /** A number of rows for {@link #appendRows} that fills the pages of a secondary index. */
   static final int INDEX_BATCH_ROWS = 32 * INDEX_PAGE_ROWS;
 
+  private static final int MIN_STREAMED_LEVEL = 3;
+  private static final double DECODING_WEIGHT = 0.15;
+  private static final double TIME_DECODING_WEIGHT = 0.4;
+
   private final TableSchema schema;
   private final int level;
   private final List<List<ColumnChunkWriter>> writersByColumn;
@@ -75,11 +79,25 @@ public final class DataFileWriter {
             .map(
                 column ->
                     ParquetSchema.getLeaves(column).stream()
-                        .map(leaf -> new ColumnChunkWriter(leaf, level, dictionaryBytes))
+                        .map(
+                            leaf ->
+                                new ColumnChunkWriter(
+                                    leaf, level, dictionaryBytes, selectDecodingWeight(column)))
                         .toList())
             .toList();
     widths = writersByColumn.stream().map(_ -> new ColumnWidth()).toList();
     writers = writersByColumn.stream().flatMap(List::stream).toList();
+  }
+
+  /**
+   * Scans decode daily files again and again, so those trade bytes for speed, most of all in the
+   * time column; see journal/design/streamed-scans.md.
+   */
+  private double selectDecodingWeight(Column column) {
+    if (level < MIN_STREAMED_LEVEL || column.isHidden() || !column.type().isLongBacked()) {
+      return 0;
+    }
+    return column.fieldId() == schema.timeFieldId() ? TIME_DECODING_WEIGHT : DECODING_WEIGHT;
   }
 
   /**

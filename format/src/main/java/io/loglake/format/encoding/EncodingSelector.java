@@ -18,12 +18,19 @@ public final class EncodingSelector {
   private static final double MIN_SIZE_RATIO = 0.97;
 
   private final List<MatchSearch> searches;
+  private final double decodingWeight;
   private ValueLayout layout = ValueLayout.PLAIN;
   private MatchSearch search = MatchSearch.DEFAULT;
   private int pageCount;
 
-  /** Rows stay in a level-0 file for a minute, so only the default match search is tried. */
-  public EncodingSelector(int level) {
+  /**
+   * Rows stay in a level-0 file for a minute, so only the default match search is tried.
+   *
+   * @param decodingWeight the share by which packed deltas may exceed plain integers and still be
+   *     chosen. They decode three to eight times faster.
+   */
+  public EncodingSelector(int level, double decodingWeight) {
+    this.decodingWeight = decodingWeight;
     searches = level == 0 ? List.of(MatchSearch.DEFAULT) : List.of(MatchSearch.values());
   }
 
@@ -48,6 +55,15 @@ public final class EncodingSelector {
     return layout;
   }
 
+  /** Zstandard decodes a match for each plain integer, and a symbol for each aligned byte. */
+  private double computeCostPerByte(ValueLayout candidate) {
+    return switch (candidate) {
+      case PLAIN -> 1 + decodingWeight;
+      case ALIGNED_DELTA -> 1 + decodingWeight / 2;
+      default -> 1;
+    };
+  }
+
   private void runTrial(
       List<ValueLayout> layouts,
       List<MatchSearch> candidateSearches,
@@ -57,13 +73,13 @@ public final class EncodingSelector {
     if (layouts.size() * candidateSearches.size() == 1) {
       return;
     }
-    int bestBytes = Integer.MAX_VALUE;
+    double bestCost = Double.MAX_VALUE;
     for (ValueLayout candidate : layouts) {
       encoder.accept(candidate);
       for (MatchSearch candidateSearch : candidateSearches) {
-        int sizeBytes = codec.compressBody(candidateSearch);
-        if (sizeBytes < bestBytes * (candidate == layout ? 1 : MIN_SIZE_RATIO)) {
-          bestBytes = sizeBytes;
+        double cost = codec.compressBody(candidateSearch) * computeCostPerByte(candidate);
+        if (cost < bestCost * (candidate == layout ? 1 : MIN_SIZE_RATIO)) {
+          bestCost = cost;
           layout = candidate;
           search = candidateSearch;
         }
