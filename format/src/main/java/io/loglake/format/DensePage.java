@@ -58,34 +58,59 @@ public record DensePage(ColumnVector values, long @Nullable [] presence, int row
     return presence == null ? values : values.gather(listValueIndexes(), rowCount);
   }
 
-  /** Writes the rows that have a value to {@code rows}, and returns their number. */
-  public int selectPresentRows(int[] rows) {
-    int count = 0;
+  /**
+   * Keeps those of the ascending {@code rows[0..count)} that have a value; returns their number.
+   */
+  public int retainPresentRows(int[] rows, int count) {
+    if (presence == null) {
+      return count;
+    }
+    int keptCount = 0;
+    if (count < rowCount) {
+      for (int index = 0; index < count; index++) {
+        int row = rows[index];
+        rows[keptCount] = row;
+        keptCount += (int) (presence[row >>> 6] >>> row) & 1;
+      }
+      return keptCount;
+    }
     for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
-      long bits =
-          presence == null
-              ? -1L >>> Math.max(0, firstRow + Long.SIZE - rowCount)
-              : presence[firstRow >>> 6];
-      for (; bits != 0; bits &= bits - 1) {
-        rows[count++] = firstRow + Long.numberOfTrailingZeros(bits);
+      for (long bits = presence[firstRow >>> 6]; bits != 0; bits &= bits - 1) {
+        rows[keptCount++] = firstRow + Long.numberOfTrailingZeros(bits);
       }
     }
-    return count;
+    return keptCount;
   }
 
-  /** Returns the ascending {@code rows[0..count)} as a vector of the column's {@code type}. */
+  /** Returns {@link #values} as a vector of the column's {@code type}, which may share arrays. */
+  public ColumnVector getTypedValues(DataType type) {
+    return convertBits(type, values);
+  }
+
+  /** Returns a copy of the ascending {@code rows[0..count)} in the column's {@code type}. */
   public ColumnVector gatherRows(DataType type, int[] rows, int count) {
-    int[] indexes = presence == null ? rows : new int[count];
-    for (int index = 0, word = 0, rank = 0; presence != null && index < count; index++) {
-      int row = rows[index];
-      while (word < row >>> 6) {
-        rank += Long.bitCount(presence[word++]);
-      }
-      long bitsUpToRow = presence[word] << ~row;
-      indexes[index] = (rank + Long.bitCount(bitsUpToRow) - 1) | (int) (~bitsUpToRow >> 63);
+    return convertBits(
+        type,
+        values.gather(presence == null ? rows : findValueIndexes(presence, rows, count), count));
+  }
+
+  private static ColumnVector convertBits(DataType type, ColumnVector vector) {
+    return type.kind() == TypeKind.DOUBLE ? FetchedRows.toDoubles((LongVector) vector) : vector;
+  }
+
+  private static int[] findValueIndexes(long[] presence, int[] rows, int count) {
+    int[] ranks = new int[presence.length];
+    for (int word = 1; word < ranks.length; word++) {
+      ranks[word] = ranks[word - 1] + Long.bitCount(presence[word - 1]);
     }
-    ColumnVector result = values.gather(indexes, count);
-    return type.kind() == TypeKind.DOUBLE ? FetchedRows.toDoubles((LongVector) result) : result;
+    int[] indexes = new int[count];
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      long bitsUpToRow = presence[row >>> 6] << ~row;
+      indexes[index] =
+          (ranks[row >>> 6] + Long.bitCount(bitsUpToRow) - 1) | (int) (~bitsUpToRow >> 63);
+    }
+    return indexes;
   }
 
   /** Returns the index of each row in {@code values}, or -1 for NULL. */

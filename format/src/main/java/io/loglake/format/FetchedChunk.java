@@ -54,6 +54,16 @@ record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVec
     return new FetchedChunk(maxDefinitionLevel, List.of(pages.get(index)), dictionary);
   }
 
+  /** Selects all rows of the first page. */
+  FetchedChunk selectWholePage() {
+    Page page = pages.getFirst();
+    List<RowRange> rows = List.of(new RowRange(0, page.rowCount));
+    return new FetchedChunk(
+        maxDefinitionLevel,
+        List.of(new Page(page.bytes, page.offset, page.length, page.tag, page.rowCount, rows)),
+        dictionary);
+  }
+
   /** Decodes a fixed-width column; a double is its bits. */
   LongVector decodeNumbers(
       int valueBytes, int rowCount, @Nullable ColumnVector unused, PageCodec codec) {

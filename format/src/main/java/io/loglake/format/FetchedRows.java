@@ -5,6 +5,7 @@ import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.VectorBuilder;
@@ -90,7 +91,7 @@ public final class FetchedRows {
     if (!hasAlignedPages) {
       return List.of(this);
     }
-    List<FetchedChunk.Page> pages = chunksByFieldId.values().iterator().next().pages();
+    List<FetchedChunk.Page> pages = listPages();
     return IntStream.range(0, pages.size())
         .mapToObj(
             index ->
@@ -101,6 +102,28 @@ public final class FetchedRows {
                     Maps.transformValues(chunksByFieldId, chunk -> chunk.selectPage(index)),
                     fetchedBytes / pages.size()))
         .toList();
+  }
+
+  /** For a result of {@link #splitByPage}, returns its rows within {@link #selectWholePage}. */
+  public List<RowRange> getRowsInPage() {
+    return listPages().getFirst().rows();
+  }
+
+  /** For a result of {@link #splitByPage}, returns all rows of its page, which decode faster. */
+  public FetchedRows selectWholePage() {
+    int pageRowCount = listPages().getFirst().rowCount();
+    return pageRowCount == rowCount
+        ? this
+        : new FetchedRows(
+            decoder,
+            columns,
+            pageRowCount,
+            Maps.transformValues(chunksByFieldId, FetchedChunk::selectWholePage),
+            fetchedBytes);
+  }
+
+  private List<FetchedChunk.Page> listPages() {
+    return chunksByFieldId.values().iterator().next().pages();
   }
 
   /** Throws unless every page matches its checksum and its header. */

@@ -47,22 +47,29 @@ public final class PageDecoder {
   /** Returns the values of each page, which are valid until this decoder reads another. */
   public Iterable<DensePage> decodeDensePages(List<FetchedRows> pages, Column column) {
     return () -> {
-      if (!DerivedColumns.isDerived(column)) {
-        int columnIndex = storedColumns.indexOf(column);
-        AtomicReference<@Nullable DensePage> last = new AtomicReference<>();
-        return Iterators.transform(
-            pages.iterator(),
-            page -> last.updateAndGet(unused -> page.decodeDensePage(columnIndex, unused)));
-      }
-      DerivedColumn derived = derivedColumns.getState(column);
+      AtomicReference<@Nullable DensePage> last = new AtomicReference<>();
       Map<Column, ColumnVector> unusedInputs = new HashMap<>();
       return Iterators.transform(
           pages.iterator(),
-          page ->
-              tryReadMapKey(page, derived) instanceof DensePage values
-                  ? values
-                  : DensePage.of(decodePage(page, column, unusedInputs)));
+          page -> last.updateAndGet(unused -> decodeDensePage(page, column, unused, unusedInputs)));
     };
+  }
+
+  /**
+   * Returns the values of one page, and may overwrite {@code unused} and {@code unusedInputs}. The
+   * values of a map key are valid until this decoder reads another.
+   */
+  public DensePage decodeDensePage(
+      FetchedRows page,
+      Column column,
+      @Nullable DensePage unused,
+      Map<Column, ColumnVector> unusedInputs) {
+    if (!DerivedColumns.isDerived(column)) {
+      return page.decodeDensePage(storedColumns.indexOf(column), unused);
+    }
+    return tryReadMapKey(page, derivedColumns.getState(column)) instanceof DensePage values
+        ? values
+        : DensePage.of(decodePage(page, column, unusedInputs));
   }
 
   /** Overwrites and replaces the vectors of {@code unusedByColumn}, and so an earlier result. */

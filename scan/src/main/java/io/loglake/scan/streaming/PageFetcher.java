@@ -27,6 +27,7 @@ final class PageFetcher implements AutoCloseable {
 
   private final PageScan scan;
   private final ShardSlice slice;
+  private final List<Column> storedColumns;
   private final QueryContext context;
   private final MemoryAccount memory;
   private final Iterator<DataFile> files;
@@ -39,7 +40,8 @@ final class PageFetcher implements AutoCloseable {
 
   private record Request(DataFileReader reader, List<RowRange> rows) {}
 
-  PageFetcher(PageScan scan, ShardSlice slice) {
+  PageFetcher(PageScan scan, ShardSlice slice, List<Column> storedColumns) {
+    this.storedColumns = storedColumns;
     this.scan = scan;
     this.slice = slice;
     context = scan.scope.context();
@@ -60,7 +62,7 @@ final class PageFetcher implements AutoCloseable {
       memory.updateUsage(rows.getFetchedBytes() * (1 + responses.size()));
       context.addCount(Counter.REMOTE_BYTES, rows.getFetchedBytes());
       context.addCount(Counter.ROWS_SCANNED, rows.getRowCount());
-      pages.addAll(rows.withColumns(scan.columns).splitByPage());
+      pages.addAll(rows.withColumns(storedColumns).splitByPage());
     }
     return pages.remove();
   }
@@ -95,7 +97,7 @@ final class PageFetcher implements AutoCloseable {
 
   /** Always has the bucket key, because a file may lack all other columns. */
   private List<Column> listColumns(DataFile file) {
-    List<Column> columns = new ArrayList<>(scan.columns);
+    List<Column> columns = new ArrayList<>(storedColumns);
     if (!scan.predicateColumns.get(PageScan.TIME_INDEX)
         && !scan.outputColumns.get(PageScan.TIME_INDEX)
         && slice.containsTimes(file.times())) {
