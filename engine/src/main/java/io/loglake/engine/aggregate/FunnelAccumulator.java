@@ -67,15 +67,38 @@ final class FunnelAccumulator implements Accumulator {
     }
     int[] masks = new int[rowCount];
     for (int bit = 0; bit < funnel.stepCount(); bit++) {
-      LongVector condition = (LongVector) arguments.getColumn(bit + 1);
-      for (int row = 0; row < rowCount; row++) {
-        masks[row] |= ((int) condition.values()[row] & (condition.isNull(row) ? 0 : 1)) << bit;
-      }
+      addStep((LongVector) arguments.getColumn(bit + 1), bit, masks);
     }
     ensureRemaining(rowCount);
-    LongVector times = (LongVector) arguments.getColumn(0);
+    appendEvents(groups, (LongVector) arguments.getColumn(0), masks);
+  }
+
+  private static void addStep(LongVector condition, int bit, int[] masks) {
+    long[] values = condition.values();
+    for (int row = 0; row < masks.length; row++) {
+      masks[row] |= ((int) values[row] & 1) << bit;
+    }
+    boolean[] nulls = condition.nulls();
+    for (int row = 0; nulls != null && row < masks.length; row++) {
+      masks[row] &= ~((nulls[row] ? 1 : 0) << bit);
+    }
+  }
+
+  private void appendEvents(int[] groups, LongVector times, int[] masks) {
+    // Negative if a row has no step, which is rare, because WHERE usually repeats the steps.
+    int emptyMasks = 0;
+    for (int mask : masks) {
+      emptyMasks |= (mask - 1) & ~mask;
+    }
     boolean readsAllRows = funnel.readsAllRows();
-    for (int row = 0; row < rowCount; row++) {
+    if ((readsAllRows || emptyMasks >= 0) && times.nulls() == null) {
+      System.arraycopy(groups, 0, eventGroups, eventCount, masks.length);
+      System.arraycopy(times.values(), 0, eventTimes, eventCount, masks.length);
+      System.arraycopy(masks, 0, eventMasks, eventCount, masks.length);
+      eventCount += masks.length;
+      return;
+    }
+    for (int row = 0; row < masks.length; row++) {
       if ((readsAllRows || masks[row] != 0) && !times.isNull(row)) {
         appendEvent(groups[row], times.values()[row], masks[row]);
       }

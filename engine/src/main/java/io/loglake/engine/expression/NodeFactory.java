@@ -25,6 +25,7 @@ import java.util.Set;
 /** Translates expressions to trees of {@link ExpressionNode}. */
 public final class NodeFactory {
   private static final ColumnReference TEXT_PARAMETER = new ColumnReference(0, DataType.VARCHAR);
+  private static final Set<String> EQUALITY_FUNCTIONS = Set.of("=", "<>", "in");
 
   private NodeFactory() {}
 
@@ -45,12 +46,22 @@ public final class NodeFactory {
             && sources.size() == 1) {
           Expression source = sources.iterator().next();
           // A map lookup raises no error for any row, so it may be evaluated ahead of a CASE.
-          yield new DictionaryNode(
-              createNode(source), createNode(replaceSource(call), false), call.type());
+          ExpressionNode function = createNode(replaceSource(call), false);
+          yield isEqualityTest(call)
+              ? new DictionaryTestNode(createNode(source), function)
+              : new DictionaryNode(createNode(source), function, call.type());
         }
         yield createCallNode(call, usesDictionaries);
       }
     };
+  }
+
+  private static boolean isEqualityTest(Call call) {
+    return EQUALITY_FUNCTIONS.contains(call.function())
+        && isTextSource(call.arguments().getFirst())
+        && call.arguments().stream()
+            .skip(1)
+            .allMatch(argument -> argument instanceof Literal literal && literal.value() != null);
   }
 
   private static boolean isTextSource(Expression expression) {
