@@ -2,6 +2,7 @@ package io.loglake.cache;
 
 import io.loglake.cache.block.BlockGroup;
 import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.derived.DerivedColumns;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.cache.shard.FileSet;
@@ -12,34 +13,47 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** The blocks that a scan would read from the cache, and the cost of those that are missing. */
 public final class ScanDemand {
   private static final int ROW_ORDER_NANOS_PER_ROW = 50;
-  private static final int COLUMN_NANOS_PER_ROW = 10;
+
+  /** Includes the bitmaps and run indexes that the first scans of a column build. */
+  private static final int COLUMN_NANOS_PER_ROW = 15;
+
+  private static final int MAP_KEY_NANOS_PER_ROW = 30;
+  private static final int TEXT_INDEX_NANOS_PER_ROW = 280;
 
   /** The sizes of blocks that have never been loaded. */
   private static final double RUNS_BYTES_PER_ROW = 0.5;
 
   private static final int TIME_BYTES_PER_ROW = 4;
   private static final int CODE_BYTES_PER_ROW = 2;
+  private static final int TEXT_INDEX_BYTES_PER_ROW = 6;
 
   private final TableCache table;
+  private final Function<Column, BlockKey> textIndexKeys;
   private final List<Miss> misses = new ArrayList<>();
-  private long rowCount;
   private long totalBytes;
   private long maxShardBytes;
   private boolean isInMemory = true;
 
   private record Miss(BlockGroup group, BlockKey key, long sizeBytes, long loadNanos) {}
 
-  /** Measures the stored {@code columns} of the segments that overlap {@code times}. */
+  /**
+   * Measures {@code columns} in the segments that overlap {@code times}.
+   *
+   * @param textIndexKeys the key of the index that scans read in place of a wide text column
+   */
   public ScanDemand(
       TableCache table,
       TableSnapshot snapshot,
       List<Shard> shards,
       List<Column> columns,
-      TimeRange times) {
+      TimeRange times,
+      Function<Column, BlockKey> textIndexKeys) {
+    this.textIndexKeys = textIndexKeys;
     this.table = table;
     for (Shard shard : shards) {
       List<Segment> segments = new ArrayList<>();
@@ -47,7 +61,6 @@ public final class ScanDemand {
         for (Segment segment : set.getSegments()) {
           if (segment.getTimes().overlaps(times)) {
             segments.add(segment);
-            rowCount += segment.getEstimatedRowCount();
           }
         }
       }
@@ -62,13 +75,26 @@ public final class ScanDemand {
     addBlocks(segments, BlockKey.Structure.RUNS, RUNS_BYTES_PER_ROW, ROW_ORDER_NANOS_PER_ROW);
     for (Column column : columns) {
       BlockKey key = segments.getFirst().getBlockKey(column);
-      // Scans read maps and wide text from pages, derived columns or indexes, without these blocks.
-      if (key != BlockKey.Structure.KEYS && column.type().kind() != TypeKind.MAP && !key.isWide()) {
+      if (key == BlockKey.Structure.KEYS || column.type().kind() == TypeKind.MAP) {
+        // Keys are loaded with the runs, and both paths decode whole maps from pages.
+        continue;
+      }
+      if (key.isWide()) {
+        addBlocks(
+            segments.stream().filter(segment -> !segment.getBlocks().contains(key)).toList(),
+            textIndexKeys.apply(column),
+            TEXT_INDEX_BYTES_PER_ROW,
+            TEXT_INDEX_NANOS_PER_ROW);
+      } else {
         int bytesPerRow =
             key == BlockKey.Structure.TIMES
                 ? TIME_BYTES_PER_ROW
                 : column.type().kind() == TypeKind.DOUBLE ? Double.BYTES : CODE_BYTES_PER_ROW;
-        addBlocks(segments, key, bytesPerRow, COLUMN_NANOS_PER_ROW);
+        addBlocks(
+            segments,
+            key,
+            bytesPerRow,
+            DerivedColumns.isDerived(column) ? MAP_KEY_NANOS_PER_ROW : COLUMN_NANOS_PER_ROW);
       }
     }
     maxShardBytes = Math.max(maxShardBytes, totalBytes - previousBytes);
@@ -99,10 +125,6 @@ public final class ScanDemand {
 
   public boolean isInMemory() {
     return isInMemory;
-  }
-
-  public long getRowCount() {
-    return rowCount;
   }
 
   public long getTotalBytes() {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * tokens and a code for each row. Positions that are never searched, such as those of random ids,
  * thus take no memory.
  */
-final class TokenIndex {
+public final class TokenIndex {
   static final String DELIMITERS = "/?&#";
 
   /** This position only tells which rows have more tokens than the positions before it. */
@@ -50,7 +50,8 @@ final class TokenIndex {
   private final int positionCount;
   private final long signatures;
 
-  record SignaturesName(int fieldId) implements BlockKey.Index {}
+  /** The block that every token index has. */
+  public record SignaturesName(int fieldId) implements BlockKey.Index {}
 
   record TokensName(int fieldId, int position) implements BlockKey.Index {}
 

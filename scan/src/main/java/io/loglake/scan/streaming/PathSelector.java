@@ -3,17 +3,24 @@ package io.loglake.scan.streaming;
 import io.loglake.cache.ScanDemand;
 import io.loglake.cache.TableCache;
 import io.loglake.cache.block.BlockCache;
+import io.loglake.cache.column.TableCodecs;
+import io.loglake.cache.derived.DerivedColumns;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.engine.aggregate.AggregateRegistry;
+import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.ValueSearch;
 import io.loglake.scan.filter.Comparisons;
+import io.loglake.scan.filter.TokenIndex;
 import io.loglake.scan.task.FileSearches;
 import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanScope;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -27,10 +34,12 @@ public final class PathSelector {
   /** A kernel may pin the blocks of a whole shard, which must leave memory for other scans. */
   private static final double MAX_PINNED_SHARE = 0.5;
 
-  /** The cost of a streamed row: its key and its aggregation, and each further column. */
-  private static final int ROW_NANOS = 8;
+  /** The cost of a streamed row: its aggregation, and each kind of column that it reads. */
+  private static final int ROW_NANOS = 4;
 
   private static final int COLUMN_NANOS = 3;
+  private static final int MAP_KEY_NANOS = 12;
+  private static final int WIDE_TEXT_NANOS = 60;
 
   private final StreamingPolicy policy;
   private final IdentityHashMap<PlanNode, Boolean> isStreamedByLeaf = new IdentityHashMap<>(2);
@@ -68,16 +77,39 @@ public final class PathSelector {
     if (policy == StreamingPolicy.NEVER || !scope.cohorts().isEmpty()) {
       return null;
     }
+    PlanNode consumer = null;
     PlanNode input = node;
     ScanPipeline pipeline = scope.tryMatchPipeline(input);
     while (pipeline == null && !input.getChildren().isEmpty()) {
+      consumer = input;
       input = input.getChildren().getFirst();
       pipeline = scope.tryMatchPipeline(input);
     }
     // The search for the newest rows reads few segments. If it declines, the scan is offered next.
     return pipeline == null || (node instanceof PlanNode.Sort sort && sort.input().equals(input))
         ? null
-        : new PageScan(scope, pipeline);
+        : new PageScan(
+            scope,
+            consumer instanceof PlanNode.Aggregate aggregate
+                ? omitUnusedOutputs(pipeline, aggregate)
+                : pipeline);
+  }
+
+  private static ScanPipeline omitUnusedOutputs(
+      ScanPipeline pipeline, PlanNode.Aggregate aggregate) {
+    Set<Integer> usedIndexes = new HashSet<>(aggregate.groupColumns());
+    for (AggregateCall call : aggregate.calls()) {
+      usedIndexes.addAll(AggregateRegistry.listInputColumns(call));
+      usedIndexes.add(call.filterColumn());
+    }
+    List<Expression> outputs = new ArrayList<>(pipeline.outputs());
+    for (int index = 0; index < outputs.size(); index++) {
+      if (!usedIndexes.contains(index)
+          && outputs.get(index) instanceof Expression.ColumnReference) {
+        outputs.set(index, new Expression.Literal(null, outputs.get(index).type()));
+      }
+    }
+    return new ScanPipeline(pipeline.scan(), pipeline.conjuncts(), outputs);
   }
 
   private boolean shouldStream(PageScan scan) {
@@ -88,8 +120,15 @@ public final class PathSelector {
   private static boolean isStreamingCheaper(PageScan scan) {
     ScanScope scope = scan.scope;
     TableCache table = scope.table();
+    TableCodecs.Generation codecs = scope.dictionaries().getCodecs();
     ScanDemand demand =
-        new ScanDemand(table, scope.snapshot(), scope.shards(), scan.listReadColumns(), scan.times);
+        new ScanDemand(
+            table,
+            scope.snapshot(),
+            scope.shards(),
+            scan.listReadColumns(),
+            scan.times,
+            column -> codecs.qualifyKey(new TokenIndex.SignaturesName(column.fieldId())));
     if (demand.isInMemory()) {
       return false;
     }
@@ -107,9 +146,23 @@ public final class PathSelector {
             .anyMatch(shard -> table.getShard(shard).isCompactedLoadFailing())) {
       return false;
     }
-    double streamingNanos =
-        (double) demand.getRowCount() * (ROW_NANOS + COLUMN_NANOS * scan.listReadColumns().size());
+    double streamingNanos = estimateStreamingNanos(scan, codecs);
     return demand.estimateLoadNanos() > streamingNanos && demand.recordMisses() > streamingNanos;
+  }
+
+  /** A page has keys with rows of any time, so a time range prunes only whole files. */
+  private static double estimateStreamingNanos(PageScan scan, TableCodecs.Generation codecs) {
+    int rowNanos = ROW_NANOS;
+    for (Column column : scan.listReadColumns()) {
+      rowNanos +=
+          codecs.getCodec(column).isWide()
+              ? WIDE_TEXT_NANOS
+              : DerivedColumns.isDerived(column) ? MAP_KEY_NANOS : COLUMN_NANOS;
+    }
+    return rowNanos
+        * scan.listSlices().stream()
+            .mapToDouble(slice -> slice.estimateBucketRows(slice.listFiles(scan.scope.snapshot())))
+            .sum();
   }
 
   /** The cached path reads only the rows that a secondary index finds for an equality. */

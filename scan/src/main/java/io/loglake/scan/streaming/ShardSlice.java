@@ -69,24 +69,6 @@ record ShardSlice(Shard shard, TimeRange times) {
         && (shard.stripeCount() == 1 || shard.containsTime(timeMillis));
   }
 
-  /** Assumes that the rows of a file are uniform in time. */
-  double estimateRowCount(TableSnapshot snapshot) {
-    double rowCount = 0;
-    for (DataFile file : snapshot.findFiles(shard.buckets(), times)) {
-      TimeRange span = file.times();
-      double overlapMillis =
-          (double) Math.min(span.maxMillis(), times.maxMillis())
-              - Math.max(span.minMillis(), times.minMillis());
-      // A NULL time hides the start of the file's range.
-      double share =
-          span.minMillis() == Long.MIN_VALUE
-              ? 1
-              : (overlapMillis + 1) / ((double) span.maxMillis() - span.minMillis() + 1);
-      rowCount += share * estimateBucketRows(file);
-    }
-    return rowCount;
-  }
-
   /**
    * Returns slices that each have one bucket, or about {@code maxRowCount} rows of {@code files} at
    * most.
