@@ -20,6 +20,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.streaming.StreamingPolicy;
 import io.loglake.scan.task.ExpressionDerivation;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -72,6 +73,42 @@ class DerivedColumnTest {
 
     assertThat(executeAndCompare(plan).getCount(Counter.PATH_AGGREGATE)).isEqualTo(1);
     assertThat(table.service.getCache().getMemoryBytes()).isLessThan(8L * FILE_ROWS);
+  }
+
+  @Test
+  void streamsTwoKeysOfOneMap() {
+    Expression color = Plans.call("element_at", plans.column("attributes"), Plans.text("color"));
+    Expression token = Plans.call("element_at", plans.column("attributes"), Plans.text("token"));
+    table.appendRows(
+        Vectors.createBatch(
+            SCHEMA.columns().stream().map(Column::type).toList(),
+            LongStream.range(0, FILE_ROWS)
+                .mapToObj(
+                    row ->
+                        List.<Object>of(
+                            row,
+                            row,
+                            "/",
+                            Map.of("color", "c" + row % 7, "token", "t" + row % 3),
+                            0L,
+                            1L,
+                            row,
+                            0L))
+                .toList()));
+    PlanNode plan =
+        new PlanNode.Project(
+            plans.scan(List.of(Plans.call("<>", color, Plans.text("c1")))),
+            List.of(token, color, plans.column("attributes")));
+
+    List<List<Object>> rows =
+        table.execute(
+            plan, table.getSnapshot(), SHARDS, new SimpleQueryContext(), StreamingPolicy.ALWAYS);
+
+    assertThat(TestTable.countRows(rows))
+        .isEqualTo(
+            TestTable.countRows(
+                TestTable.executeGeneric(
+                    plan, table.readRows(table.getSnapshot().files(), SHARDS.getFirst()))));
   }
 
   @Test

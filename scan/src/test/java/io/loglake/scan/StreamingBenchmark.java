@@ -1,6 +1,7 @@
 package io.loglake.scan;
 
-import com.sun.management.OperatingSystemMXBean;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Ints;
 import io.loglake.cache.source.FileReaders;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
@@ -9,7 +10,12 @@ import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
+import io.loglake.core.vector.Vectors;
+import io.loglake.engine.memory.Batches;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.format.DensePage;
@@ -19,6 +25,7 @@ import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventSchema;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,17 +36,30 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Measures the process CPU time of scans of one week of reference rows in 28 files. Arguments: a
- * directory that receives the files for other engines, then settings as {@code key=value}.
+ * Measures the CPU time of scans of one week of reference rows in daily files. Arguments: a
+ * directory that receives the files for other engines, then settings as {@code key=value}. With
+ * {@code -Dscan.splitTypes=true}, each frequent event type has its own files, and a funnel reads
+ * only those of its steps.
  */
 public final class StreamingBenchmark {
   private static final long START_MILLIS = 1_799_000_000_000L;
-  private static final long FILE_MILLIS = Duration.ofHours(6).toMillis();
-  private static final int FILE_COUNT = 28;
-  private static final int WARM_UP_COUNT = 14;
-  private static final int TIMED_COUNT = 9;
+  private static final long FILE_MILLIS = Duration.ofDays(1).toMillis();
+  private static final int FILE_COUNT = 7;
+  private static final int WARM_UP_COUNT = 6;
+  private static final int TIMED_COUNT = 5;
+  private static final List<String> SPLIT_TYPES =
+      Boolean.getBoolean("scan.splitTypes") ? EventSchema.EVENT_TYPES.subList(0, 8) : List.of();
+  private static final Map<String, List<String>> STEPS_BY_FUNNEL =
+      ImmutableMap.of(
+          "funnel/frequent", List.of("impression", "click", "purchase"),
+          "funnel/medium", List.of("item_view", "add_to_cart", "purchase"),
+          "funnel/rare", List.of("add_to_cart", "checkout", "purchase"));
+
+  /** {@code eventType} is empty for a file of several types. */
+  private record TypedFile(DataFile file, String eventType) {}
 
   private StreamingBenchmark() {}
 
@@ -55,11 +75,13 @@ public final class StreamingBenchmark {
             EventSchema.TABLE_SCHEMA,
             Files.createTempDirectory(outputDirectory, "node"),
             settings)) {
-      List<DataFile> files =
+      List<TypedFile> typedFiles =
           IntStream.range(0, FILE_COUNT)
               .parallel()
-              .mapToObj(index -> writeFile(table, index))
+              .boxed()
+              .flatMap(day -> writeDay(table, day))
               .toList();
+      List<DataFile> files = typedFiles.stream().map(TypedFile::file).toList();
       table.commitChange(TableChange.Operation.APPEND, files, List.of());
       for (DataFile file : files) {
         Files.write(
@@ -73,17 +95,22 @@ public final class StreamingBenchmark {
                 .join()
                 .getFirst());
       }
+      System.out.printf(
+          "stored bytes/row=%.2f%n",
+          (double) files.stream().mapToLong(DataFile::sizeBytes).sum()
+              / table.getSnapshot().getRowCount());
       createPlans()
           .forEach(
-              (name, plan) ->
-                  measureCpu(
-                      table,
-                      name,
-                      () ->
-                          table.execute(
-                              plan, table.getSnapshot(), List.of(Shard.of(BucketRange.ALL)))));
+              (name, plan) -> {
+                TableSnapshot snapshot =
+                    pruneFiles(table, typedFiles, STEPS_BY_FUNNEL.getOrDefault(name, List.of()));
+                measureCpu(
+                    table,
+                    name,
+                    () -> table.execute(plan, snapshot, List.of(Shard.of(BucketRange.ALL))));
+              });
       for (Column column : table.schema.columns()) {
-        if (Set.of("user_id", "event_time", "event_type", "campaign_id", "amount")
+        if (Set.of("user_id", "event_time", "event_type", "campaign_id", "amount", "url")
             .contains(column.name())) {
           measureCpu(table, "decode/" + column.name(), () -> decodeColumn(table, column));
         }
@@ -91,24 +118,60 @@ public final class StreamingBenchmark {
     }
   }
 
-  private static DataFile writeFile(TestTable table, int index) {
-    EventBatchBuilder rows = new EventBatchBuilder(1_500_000);
-    new EventGenerator(1, 20, 100_000, true, 0)
+  private static TableSnapshot pruneFiles(
+      TestTable table, List<TypedFile> files, List<String> steps) {
+    return SPLIT_TYPES.isEmpty() || steps.isEmpty()
+        ? table.getSnapshot()
+        : new TestTable.Snapshot(
+            table.schema,
+            0,
+            0,
+            files.stream()
+                .filter(file -> steps.contains(file.eventType))
+                .map(TypedFile::file)
+                .toList());
+  }
+
+  private static Stream<TypedFile> writeDay(TestTable table, int day) {
+    EventBatchBuilder builder = new EventBatchBuilder(1_500_000);
+    new EventGenerator(1, 10, 100_000, true, 0)
         .generateEvents(
-            START_MILLIS + index * FILE_MILLIS,
-            START_MILLIS + (index + 1) * FILE_MILLIS,
+            START_MILLIS + day * FILE_MILLIS,
+            START_MILLIS + (day + 1) * FILE_MILLIS,
             _ -> true,
-            event -> rows.appendEvent(event, index, rows.getRowCount()));
-    return table.writeFile(2, List.of(rows.build()));
+            event -> builder.appendEvent(event, day, builder.getRowCount()));
+    Batch rows = builder.build();
+    List<List<Object>> types =
+        Vectors.toRows(
+            List.of(DataType.VARCHAR),
+            Batches.selectColumns(
+                rows,
+                List.of(table.schema.getColumnIndex(table.schema.partitionFieldIds().getFirst()))));
+    Map<String, List<Integer>> positionsByType =
+        IntStream.range(0, rows.rowCount())
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    row ->
+                        types.get(row).getFirst() instanceof String type
+                                && SPLIT_TYPES.contains(type)
+                            ? type
+                            : ""));
+    return positionsByType.entrySet().stream()
+        .map(
+            entry ->
+                new TypedFile(
+                    table.writeFile(
+                        3,
+                        List.of(
+                            rows.gather(Ints.toArray(entry.getValue()), entry.getValue().size()))),
+                    entry.getKey()));
   }
 
   private static Map<String, PlanNode> createPlans() {
     Plans plans = new Plans(EventSchema.TABLE_SCHEMA);
     Map<String, PlanNode> planByName = new LinkedHashMap<>();
-    planByName.put(
-        "funnel/frequent", createFunnel(plans, List.of("impression", "click", "purchase")));
-    planByName.put(
-        "funnel/rare", createFunnel(plans, List.of("item_view", "add_to_cart", "purchase")));
+    STEPS_BY_FUNNEL.forEach((name, steps) -> planByName.put(name, createFunnel(plans, steps)));
     planByName.put(
         "campaign/top",
         createReport(
@@ -119,6 +182,25 @@ public final class StreamingBenchmark {
         "campaign/channel",
         createReport(
             plans, plans.compare("channel", "=", EventSchema.CHANNELS.getFirst()), "event_type"));
+    planByName.put(
+        "campaign/ids",
+        createReport(plans, plans.compare("campaign_id", "in", 3L, 77L, 437L), "region"));
+    planByName.put(
+        "campaign/items",
+        createReport(plans, plans.compare("item_id", "in", 3L, 77L, 437L), "region"));
+    Expression slot =
+        new Expression.Call(
+            "element_at",
+            List.of(plans.column("properties"), new Expression.Literal("slot", DataType.VARCHAR)),
+            DataType.VARCHAR);
+    planByName.put(
+        "campaign/map",
+        createReport(
+            plans,
+            Plans.call("=", slot, new Expression.Literal("v4", DataType.VARCHAR)),
+            "region"));
+    planByName.put(
+        "campaign/url", createReport(plans, plans.compare("url", "like", "%/p/760%"), "region"));
     return planByName;
   }
 
@@ -159,15 +241,15 @@ public final class StreamingBenchmark {
   }
 
   private static void measureCpu(TestTable table, String name, Runnable scan) {
-    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     double rowCount = (double) table.getSnapshot().getRowCount();
     IntStream.range(0, WARM_UP_COUNT).forEach(_ -> scan.run());
     table.store.readBytes.set(0);
     double[] nanosPerRow = new double[TIMED_COUNT];
     for (int index = 0; index < TIMED_COUNT; index++) {
-      long startNanos = system.getProcessCpuTime();
+      long startNanos = threads.getCurrentThreadCpuTime();
       scan.run();
-      nanosPerRow[index] = (system.getProcessCpuTime() - startNanos) / rowCount;
+      nanosPerRow[index] = (threads.getCurrentThreadCpuTime() - startNanos) / rowCount;
     }
     Arrays.sort(nanosPerRow);
     System.out.printf(
