@@ -28,6 +28,7 @@ public final class ScanDemand {
   /** The sizes of blocks that have never been loaded. */
   private static final double RUNS_BYTES_PER_ROW = 0.5;
 
+  private static final double SOURCE_ROWS_BYTES_PER_ROW = 0.2;
   private static final int TIME_BYTES_PER_ROW = 4;
   private static final int CODE_BYTES_PER_ROW = 2;
   private static final int TEXT_INDEX_BYTES_PER_ROW = 6;
@@ -39,7 +40,7 @@ public final class ScanDemand {
   private long maxShardBytes;
   private boolean isInMemory = true;
 
-  private record Miss(BlockGroup group, BlockKey key, long sizeBytes, long loadNanos) {}
+  private record Miss(Segment segment, BlockKey key, long sizeBytes, long loadNanos) {}
 
   /**
    * Measures {@code columns} in the segments that overlap {@code times}.
@@ -73,6 +74,7 @@ public final class ScanDemand {
   private void addShard(List<Segment> segments, List<Column> columns) {
     long previousBytes = totalBytes;
     addBlocks(segments, BlockKey.Structure.RUNS, RUNS_BYTES_PER_ROW, ROW_ORDER_NANOS_PER_ROW);
+    int firstColumnMiss = misses.size();
     for (Column column : columns) {
       BlockKey key = segments.getFirst().getBlockKey(column);
       if (key == BlockKey.Structure.KEYS || column.type().kind() == TypeKind.MAP) {
@@ -97,7 +99,23 @@ public final class ScanDemand {
             DerivedColumns.isDerived(column) ? MAP_KEY_NANOS_PER_ROW : COLUMN_NANOS_PER_ROW);
       }
     }
+    if (misses.size() > firstColumnMiss) {
+      addSourceRows(misses.subList(firstColumnMiss, misses.size()));
+    }
     maxShardBytes = Math.max(maxShardBytes, totalBytes - previousBytes);
+  }
+
+  /** Without the file positions of a segment's rows, the load of a column sorts them again. */
+  private void addSourceRows(List<Miss> columnMisses) {
+    addBlocks(
+        columnMisses.stream()
+            .map(Miss::segment)
+            .distinct()
+            .filter(segment -> segment.getBlocks().contains(BlockKey.Structure.RUNS))
+            .toList(),
+        BlockKey.Structure.SOURCE_ROWS,
+        SOURCE_ROWS_BYTES_PER_ROW,
+        ROW_ORDER_NANOS_PER_ROW);
   }
 
   /** A block of unknown size is assumed to be as dense as the last large one before it. */
@@ -117,7 +135,7 @@ public final class ScanDemand {
       if (!group.isInMemory(key)) {
         isInMemory = false;
         if (!group.contains(key)) {
-          misses.add(new Miss(group, key, sizeBytes, nanosPerRow * segmentRowCount));
+          misses.add(new Miss(segment, key, sizeBytes, nanosPerRow * segmentRowCount));
         }
       }
     }
@@ -152,7 +170,9 @@ public final class ScanDemand {
   public double recordMisses() {
     double nanos = 0;
     for (Miss miss : misses) {
-      nanos += miss.loadNanos / table.getBlocks().recordMiss(miss.group, miss.key, miss.sizeBytes);
+      nanos +=
+          miss.loadNanos
+              / table.getBlocks().recordMiss(miss.segment.getBlocks(), miss.key, miss.sizeBytes);
     }
     return nanos;
   }
