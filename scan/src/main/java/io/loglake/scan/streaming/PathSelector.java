@@ -160,7 +160,8 @@ public final class PathSelector {
               : DerivedColumns.isDerived(column) ? MAP_KEY_NANOS : COLUMN_NANOS;
     }
     return rowNanos
-        * scan.listSlices().stream()
+        * scan.scope.shards().stream()
+            .map(shard -> new ShardSlice(shard, scan.times))
             .mapToDouble(slice -> slice.estimateBucketRows(slice.listFiles(scan.scope.snapshot())))
             .sum();
   }
