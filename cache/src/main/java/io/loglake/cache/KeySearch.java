@@ -6,41 +6,49 @@ import io.loglake.cache.dictionary.KeyOrder;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.vector.ColumnVector;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 
 /** Finds the runs of bucket keys in one segment by binary search. Not thread-safe. */
 public final class KeySearch {
   private final CachedColumn runKeys;
   private final int runCount;
-  private final ColumnVector keys;
   private final RowRanges probe = new RowRanges();
 
-  public KeySearch(SegmentReader reader, ColumnVector keys) {
-    this.keys = keys;
+  public KeySearch(SegmentReader reader) {
     runKeys = reader.getKeys();
     runCount = reader.getRuns().getRunCount();
   }
 
-  /** Returns the runs that have one of the keys. */
-  public BitSet findRuns() {
+  /** Returns the runs that have one of {@code keys}. */
+  public BitSet findRuns(ColumnVector keys) {
     BitSet runs = new BitSet();
     for (int position = 0; position < keys.size(); position++) {
-      int start = findRun(position, 0, 0);
-      if (start < runCount && compareRun(start, position) == 0) {
-        runs.set(start, findRun(position, start, 1));
+      int start = findRun(keys, position, 0, 0);
+      if (start < runCount && compareRun(start, keys, position) == 0) {
+        runs.set(start, findRun(keys, position, start, 1));
       }
     }
     return runs;
+  }
+
+  /** Returns the first run of {@code bucket} or a later one, or the run count if there is none. */
+  public int findFirstRun(int bucket) {
+    return searchRuns(0, run -> Buckets.computeBucket(readKey(run), 0) < bucket);
   }
 
   /**
    * Returns the first run from {@code low} whose comparison with a key is {@code minComparison} or
    * more.
    */
-  private int findRun(int position, int low, int minComparison) {
+  private int findRun(ColumnVector keys, int position, int low, int minComparison) {
+    return searchRuns(low, run -> compareRun(run, keys, position) < minComparison);
+  }
+
+  private int searchRuns(int low, IntPredicate precedesResult) {
     int high = runCount;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (compareRun(middle, position) < minComparison) {
+      if (precedesResult.test(middle)) {
         low = middle + 1;
       } else {
         high = middle;
@@ -49,10 +57,14 @@ public final class KeySearch {
     return low;
   }
 
-  private int compareRun(int run, int position) {
+  private ColumnVector readKey(int run) {
     probe.clear();
     probe.addRange(run, 0, 1);
-    ColumnVector runKey = KeyOrder.flattenKeys(runKeys.readValues(probe));
+    return KeyOrder.flattenKeys(runKeys.readValues(probe));
+  }
+
+  private int compareRun(int run, ColumnVector keys, int position) {
+    ColumnVector runKey = readKey(run);
     int comparison = Buckets.computeBucket(runKey, 0) - Buckets.computeBucket(keys, position);
     return comparison != 0 ? comparison : KeyOrder.compareKeys(runKey, 0, keys, position);
   }

@@ -297,7 +297,7 @@ final class SessionTest {
         "SELECT n FROM events, generate_series(1, 5, user_id) AS n",
         "CREATE MATERIALIZED VIEW v AS SELECT 1",
         "WITH RECURSIVE t AS (TABLE u), u AS (SELECT 1) TABLE t",
-        "SELECT * FROM events TABLESAMPLE system (1)",
+        "SELECT * FROM events TABLESAMPLE bernoulli (1)",
         "SELECT * FROM events FOR UPDATE",
         "SELECT (WITH RECURSIVE t (n) AS (SELECT user_id UNION SELECT n FROM t) SELECT count(*) FROM t) FROM events",
         "SELECT set_config('jit', 'on', false), current_setting('jit')",

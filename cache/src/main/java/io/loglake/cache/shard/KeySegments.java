@@ -93,7 +93,7 @@ public final class KeySegments {
       return false;
     }
     try (SegmentReader reader = new SegmentReader(segment, List.of(), context, _ -> {})) {
-      return new KeySearch(reader, keys).findRuns().isEmpty();
+      return new KeySearch(reader).findRuns(keys).isEmpty();
     }
   }
 

@@ -90,6 +90,7 @@ public final class ScalarRegistry {
     Casts.register(this);
     KeyedValues.register(this);
     PlannerChecks.register(this);
+    BucketSample.register(this);
     BackendSignals.register(this);
     ParameterFunctions.register(this);
     ObjectNameFunctions.register(this);

@@ -9,6 +9,7 @@ import io.loglake.core.table.Column;
 import io.loglake.core.type.TypeKind;
 import io.loglake.engine.expression.Evaluator;
 import io.loglake.engine.expression.ExpressionCompiler;
+import io.loglake.engine.function.BucketSample;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expressions;
@@ -134,9 +135,13 @@ public final class Condition {
    */
   @Nullable RowFilter tryBindIndex(SegmentReader reader) {
     if (columns.size() == 1
-        && Comparisons.isNotNullTest(predicate)
         && columns.getFirst().fieldId() == context.table().getSchema().bucketFieldId()) {
-      return new NullKeyExclusion(reader, columns.getFirst().type());
+      if (Comparisons.isNotNullTest(predicate)) {
+        return new NullKeyExclusion(reader, columns.getFirst().type());
+      }
+      if (BucketSample.tryMatch(predicate, 0) instanceof BucketSample sample) {
+        return new SampleFilter(reader, sample);
+      }
     }
     if (!hasFewCodes()) {
       return null;

@@ -8,14 +8,16 @@ import java.util.Arrays;
 /** Keeps the runs of given bucket keys. */
 public final class KeyFilter implements RowFilter {
   private final KeySearch search;
+  private final ColumnVector keys;
 
   public KeyFilter(SegmentReader reader, ColumnVector keys) {
-    search = new KeySearch(reader, keys);
+    search = new KeySearch(reader);
+    this.keys = keys;
   }
 
   @Override
   public void restrictRuns(long[] anyRuns, long[] allRuns) {
-    Bitmaps.intersect(anyRuns, Arrays.copyOf(search.findRuns().toLongArray(), anyRuns.length));
+    Bitmaps.intersect(anyRuns, Arrays.copyOf(search.findRuns(keys).toLongArray(), anyRuns.length));
   }
 
   @Override

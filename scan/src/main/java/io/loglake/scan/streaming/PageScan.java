@@ -1,9 +1,11 @@
 package io.loglake.scan.streaming;
 
 import io.loglake.core.table.Column;
+import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.function.BucketSample;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expressions;
@@ -26,11 +28,12 @@ final class PageScan {
   final ScanScope scope;
   final TimeRange times;
   final boolean isLookup;
+  private final ScanPredicates predicates;
 
   /** The bucket key, the time, and the other columns that the expressions refer to. */
   final List<Column> columns = new ArrayList<>();
 
-  /** The conjuncts that {@link #times} does not express. */
+  /** The conjuncts that {@link #listSlices} does not express. */
   final List<Expression> conjuncts;
 
   final List<Expression> outputs;
@@ -39,7 +42,7 @@ final class PageScan {
 
   PageScan(ScanScope scope, ScanPipeline pipeline) {
     this.scope = scope;
-    ScanPredicates predicates =
+    predicates =
         ScanPredicates.extract(
             scope.getSchema(), pipeline.scan().columns(), pipeline.getPredicate());
     isLookup = predicates.keys() != null;
@@ -47,13 +50,29 @@ final class PageScan {
     TableSchema schema = scope.getSchema();
     columns.add(schema.getColumn(schema.bucketFieldId()));
     columns.add(schema.getColumn(schema.timeFieldId()));
-    conjuncts = bindColumns(pipeline, isLookup ? pipeline.conjuncts() : predicates.residual());
+    conjuncts =
+        bindColumns(pipeline, isLookup ? pipeline.conjuncts() : predicates.residual()).stream()
+            .filter(conjunct -> BucketSample.tryMatch(conjunct, KEY_INDEX) == null)
+            .toList();
     outputs = bindColumns(pipeline, pipeline.outputs());
     conjuncts.forEach(conjunct -> predicateColumns.or(Expressions.findColumns(conjunct)));
     outputs.forEach(output -> outputColumns.or(Expressions.findColumns(output)));
   }
 
-  /** Returns the output of the pipeline for the rows of {@code slice}. */
+  /** Returns a slice for each shard, or for each of its sampled bucket ranges. */
+  List<ShardSlice> listSlices() {
+    return scope.shards().stream()
+        .flatMap(
+            shard ->
+                predicates.listSampledRanges(shard.buckets()).stream()
+                    .map(
+                        range ->
+                            new ShardSlice(
+                                new Shard(range, shard.stripeIndex(), shard.stripeCount()), times)))
+        .toList();
+  }
+
+  /** Returns the output of the pipeline for a {@code slice} within one of {@link #listSlices}. */
   BatchStream openRows(ShardSlice slice) {
     PlanNode input = new PlanNode.Input(0, columns.stream().map(Column::type).toList());
     return scope.executeOver(

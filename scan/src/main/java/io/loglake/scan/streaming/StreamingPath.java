@@ -82,11 +82,10 @@ public final class StreamingPath {
         openBucketRanges(slice -> executePlan(partial, slice)));
   }
 
-  /** Counts the scan and its files, and returns one slice for each shard. */
+  /** Counts the scan and its files, and returns its slices. */
   private Stream<ShardSlice> startScan() {
     scope.context().addCount(Counter.PATH_STREAMED, 1);
-    List<ShardSlice> slices =
-        scope.shards().stream().map(shard -> new ShardSlice(shard, scan.times)).toList();
+    List<ShardSlice> slices = scan.listSlices();
     for (ShardSlice slice : slices) {
       int fileCount = slice.listFiles(scope.snapshot()).size();
       scope.context().addCount(Counter.FILES_SCANNED, fileCount);

@@ -5,6 +5,7 @@ import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
+import io.loglake.engine.function.BucketSample;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
@@ -12,10 +13,13 @@ import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.scan.filter.Comparisons;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +28,19 @@ import org.jspecify.annotations.Nullable;
  * @param times contains the time of every matching row; {@code minMillis > maxMillis} if none can
  *     match
  * @param keys the boxed bucket keys that can match, with null for the NULL key; null if any key can
+ * @param samples each contain the bucket of every matching row; their conjuncts are also residual
  * @param residual the conjuncts that {@code times} and {@code keys} do not express exactly
  */
 public record ScanPredicates(
-    TimeRange times, @Nullable Set<@Nullable Object> keys, List<Expression> residual) {
+    TimeRange times,
+    @Nullable Set<@Nullable Object> keys,
+    List<BucketSample> samples,
+    List<Expression> residual) {
   /** Analyzes {@code predicate}, whose column references index {@code scanColumns}. */
   public static ScanPredicates extract(
       TableSchema schema, List<Column> scanColumns, @Nullable Expression predicate) {
     if (predicate == null) {
-      return new ScanPredicates(TimeRange.ALL, null, List.of());
+      return new ScanPredicates(TimeRange.ALL, null, List.of(), List.of());
     }
     List<Integer> fieldIds = scanColumns.stream().map(Column::fieldId).toList();
     int timeIndex = fieldIds.indexOf(schema.timeFieldId());
@@ -45,13 +53,41 @@ public record ScanPredicates(
                         && Comparisons.extractValues(conjunct, keyIndex) == null)
             .toList();
     return new ScanPredicates(
-        extractTimes(predicate, timeIndex), extractKeys(predicate, keyIndex), residual);
+        extractTimes(predicate, timeIndex),
+        extractKeys(predicate, keyIndex),
+        findSamples(residual, keyIndex),
+        residual);
   }
 
-  /** Returns the buckets of {@link #keys}, or null if any key can match. */
+  private static List<BucketSample> findSamples(List<Expression> conjuncts, int keyIndex) {
+    List<BucketSample> samples = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      if (BucketSample.tryMatch(conjunct, keyIndex) instanceof BucketSample sample) {
+        samples.add(sample);
+      }
+    }
+    return samples;
+  }
+
+  /** Returns the parts of {@code buckets} that are in all {@link #samples}. */
+  public List<BucketRange> listSampledRanges(BucketRange buckets) {
+    List<BucketRange> ranges = List.of(buckets);
+    for (BucketSample sample : samples) {
+      ranges = ranges.stream().flatMap(range -> sample.intersectRange(range).stream()).toList();
+    }
+    return ranges;
+  }
+
+  /**
+   * Returns the buckets of {@link #keys} or else of {@link #samples}, or null if any key can match.
+   */
   public @Nullable TreeSet<Integer> getBuckets() {
     if (keys == null) {
-      return null;
+      return samples.isEmpty()
+          ? null
+          : listSampledRanges(BucketRange.ALL).stream()
+              .flatMap(range -> IntStream.range(range.start(), range.end()).boxed())
+              .collect(Collectors.toCollection(TreeSet::new));
     }
     TreeSet<Integer> buckets = new TreeSet<>();
     keys.forEach(key -> buckets.add(computeBucket(key)));
@@ -61,6 +97,7 @@ public record ScanPredicates(
   /** Returns whether a matching row can be in {@code buckets}. */
   public boolean canMatch(BucketRange buckets) {
     return times.minMillis() <= times.maxMillis()
+        && !listSampledRanges(buckets).isEmpty()
         && (keys == null || keys.stream().anyMatch(key -> buckets.contains(computeBucket(key))));
   }
 

@@ -13,6 +13,7 @@ enum Clause {
   JOIN("JOIN conditions", false, false),
   GROUP_BY("GROUP BY", false, false),
   LIMIT("LIMIT", false, false),
+  TABLESAMPLE("TABLESAMPLE", false, false),
   VALUES("VALUES", false, false),
   FROM("functions in FROM", false, false);
 

@@ -56,8 +56,12 @@ final class FromBinder {
     allocator = binder.getAllocator();
   }
 
-  /** A relation and the names of its columns. */
-  record BoundTable(Relation relation, List<Field> fields) {
+  /** A relation and the names of its columns. Only a stored table has a {@code bucketKey}. */
+  record BoundTable(Relation relation, List<Field> fields, @Nullable Expression bucketKey) {
+    BoundTable(Relation relation, List<Field> fields) {
+      this(relation, fields, null);
+    }
+
     static BoundTable create(BoundQuery query, @Nullable String table) {
       return new BoundTable(
           query.relation(),
@@ -98,6 +102,9 @@ final class FromBinder {
                 switch (node.getKind()) {
                   case IDENTIFIER -> bindTableName((SqlIdentifier) node);
                   case AS -> bindAlias((SqlCall) node);
+                  case TABLESAMPLE ->
+                      new SampleBinder(binder, scope)
+                          .bindSample((SqlCall) node, bindFrom(((SqlCall) node).operand(0)));
                   case JOIN -> bindJoin((SqlJoin) node);
                   case LATERAL ->
                       new FromBinder(binder, lateralScope).bindFrom(((SqlCall) node).operand(0));
@@ -145,7 +152,7 @@ final class FromBinder {
         && !fields.getFirst().name().equals(alias)) {
       fields.add(new Field(null, alias, fields.getFirst().value(), Visibility.TABLE_VALUE));
     }
-    return new BoundTable(table.relation(), fields);
+    return new BoundTable(table.relation(), fields, table.bucketKey());
   }
 
   private BoundTable bindTableName(SqlIdentifier identifier) {

@@ -7,6 +7,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.engine.AggregateCatalog;
 import io.loglake.engine.aggregate.FunnelMode;
 import io.loglake.engine.expression.FunctionCatalog;
+import io.loglake.engine.function.BucketSample;
 import io.loglake.engine.function.Signature;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.AggregateCall;
@@ -71,7 +72,7 @@ final class FunctionBinder {
 
   /** The binder calls these with arguments that a statement could get wrong. */
   private static final Set<String> INTERNAL_FUNCTIONS =
-      Set.of("pack_value", "unpack_value", "try_cast");
+      Set.of("pack_value", "unpack_value", "try_cast", BucketSample.FUNCTION);
 
   private static final Set<String> ORDERED_SET_AGGREGATES =
       Set.of("percentile_cont", "percentile_disc", "mode");

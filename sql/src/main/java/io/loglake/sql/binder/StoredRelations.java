@@ -4,6 +4,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TableWrite;
 import io.loglake.engine.plan.Expression;
@@ -120,7 +121,9 @@ record StoredRelations(Binder binder, BindEnvironment environment) implements Re
                 getVisibility(column.fieldId())));
       }
     }
-    return new BoundTable(rows, fields);
+    TableSchema schema = definition.schema();
+    return new BoundTable(
+        rows, fields, rows.listOutputs().get(schema.getColumnIndex(schema.bucketFieldId())));
   }
 
   private BoundTable bindView(ViewDefinition view) {
@@ -198,7 +201,7 @@ record StoredRelations(Binder binder, BindEnvironment environment) implements Re
                   : current.fields().get(index).value(),
               getVisibility(column.fieldId())));
     }
-    return new BoundTable(current.relation(), fields);
+    return new BoundTable(current.relation(), fields, current.bucketKey());
   }
 
   private ViewDefinition getView(ViewDefinition outer, Dependency dependency) {

@@ -4,6 +4,8 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.core.type.DataType;
+import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.sql.binder.FromBinder.BoundTable;
 import io.loglake.sql.binder.ViewDefinition.Dependency;
@@ -102,6 +104,8 @@ public final class ViewAnalyzer {
               () -> dependency.usedFieldIds().add(column.fieldId())));
     }
     return new BoundTable(
-        Relation.createSource(outputs, 1000, false, Collections::emptyIterator), fields);
+        Relation.createSource(outputs, 1000, false, Collections::emptyIterator),
+        fields,
+        dependency.isView() ? null : new Expression.Literal(null, DataType.BIGINT));
   }
 }

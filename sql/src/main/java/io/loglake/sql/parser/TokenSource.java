@@ -217,7 +217,7 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
   private void rejectUnsupportedClause(String word, Lexeme next) {
     String clause =
         switch (word) {
-          case "into", "tablesample" -> word;
+          case "into" -> word;
           case "delete" ->
               next.matches("from")
                       && (previousKind == EOF || previousKind == RPAREN || previousKind == LPAREN)
@@ -286,7 +286,8 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
               previousKind != LIKE && previousKind != ILIKE && previousKind != NAMED_OPERATOR;
           case "by" -> previousKind == GROUP || previousKind == ORDER || previousKind == PARTITION;
           case "partition" -> next.matches("by");
-          case "filter" -> previousKind == RPAREN && next.matches("(");
+          case "tablesample" -> true;
+          case "filter", "repeatable" -> previousKind == RPAREN && next.matches("(");
           case "over" ->
               previousKind == RPAREN
                   && (next.matches("(")
