@@ -14,6 +14,9 @@ final class ShardGroups {
   /** With more queued tasks than this per core, other tasks keep the cores busy. */
   private static final int BUSY_TASK_COUNT_PER_CORE = 2;
 
+  /** More threads gain little for a lookup. */
+  private static final int MIN_LOOKUP_GROUP_SIZE = 8;
+
   private static final int MAX_TOP_ROWS = 10_000;
 
   private ShardGroups() {}
@@ -28,12 +31,14 @@ final class ShardGroups {
     int groupSize = 1;
     if (canGroup(fragment, isLookup)) {
       boolean isBusy = policy.getTaskCount() > BUSY_TASK_COUNT_PER_CORE * policy.getCoreCount();
-      // More threads gain little on a busy node or for a lookup, and each step compiles the
-      // fragment.
+      // Each step compiles the fragment, and a task with one step combines no results.
       groupSize =
-          isBusy || isLookup
+          isBusy && !isLookup
               ? MAX_GROUP_SIZE
-              : Math.clamp(Math.ceilDiv(shards.size(), policy.getCoreCount()), 1, MAX_GROUP_SIZE);
+              : Math.clamp(
+                  Math.ceilDiv(shards.size(), policy.getCoreCount()),
+                  isLookup ? MIN_LOOKUP_GROUP_SIZE : 1,
+                  MAX_GROUP_SIZE);
     }
     List<List<Shard>> groups = new ArrayList<>();
     groups.add(new ArrayList<>());
