@@ -10,6 +10,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.task.ExpressionDerivation;
 import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanPredicates;
 import io.loglake.scan.task.ScanScope;
@@ -20,7 +21,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A pipeline in terms of the stored columns that it reads. */
+/** A pipeline in terms of the stored columns and map keys that it reads. */
 final class PageScan {
   static final int KEY_INDEX = 0;
   static final int TIME_INDEX = 1;
@@ -103,15 +104,28 @@ final class PageScan {
 
   private List<Expression> bindColumns(ScanPipeline pipeline, List<Expression> expressions) {
     return expressions.stream()
-        .map(
-            expression ->
-                Expressions.replaceColumns(
-                    expression,
-                    reference ->
-                        new ColumnReference(
-                            addColumn(pipeline.scan().columns().get(reference.index())),
-                            reference.type())))
+        .map(expression -> bindExpression(pipeline.scan().columns(), expression))
         .toList();
+  }
+
+  /** A map key becomes a derived column, which is decoded without building the maps. */
+  private Expression bindExpression(List<Column> scanColumns, Expression expression) {
+    return switch (expression) {
+      case Expression.Literal _ -> expression;
+      case ColumnReference reference ->
+          new ColumnReference(addColumn(scanColumns.get(reference.index())), reference.type());
+      case Expression.Call call ->
+          ExpressionDerivation.isMapKey(call)
+                  && scope.table().findDerivedColumn(ExpressionDerivation.create(scanColumns, call))
+                      instanceof Column column
+              ? new ColumnReference(addColumn(column), call.type())
+              : new Expression.Call(
+                  call.function(),
+                  call.arguments().stream()
+                      .map(argument -> bindExpression(scanColumns, argument))
+                      .toList(),
+                  call.type());
+    };
   }
 
   /** Returns the index of {@code column} in {@link #columns}. */

@@ -71,11 +71,12 @@ record ShardSlice(Shard shard, TimeRange times) {
 
   /**
    * Returns slices that each have one bucket, or about {@code maxRowCount} rows of {@code files} at
-   * most.
+   * most, of which hot buckets have at most {@code maxHotRowCount}.
    */
-  Stream<ShardSlice> splitByBucket(List<DataFile> files, long maxRowCount) {
+  Stream<ShardSlice> splitByBucket(List<DataFile> files, long maxRowCount, long maxHotRowCount) {
     BucketRange buckets = shard.buckets();
-    if (buckets.getBucketCount() == 1 || estimateBucketRows(files) <= maxRowCount) {
+    if (buckets.getBucketCount() == 1
+        || (estimateBucketRows(files) <= maxRowCount && countHotRows(files) <= maxHotRowCount)) {
       return Stream.of(this);
     }
     int middle = buckets.start() + buckets.getBucketCount() / 2;
@@ -84,7 +85,16 @@ record ShardSlice(Shard shard, TimeRange times) {
         .map(
             half ->
                 new ShardSlice(new Shard(half, shard.stripeIndex(), shard.stripeCount()), times))
-        .flatMap(half -> half.splitByBucket(files, maxRowCount));
+        .flatMap(half -> half.splitByBucket(files, maxRowCount, maxHotRowCount));
+  }
+
+  private long countHotRows(List<DataFile> files) {
+    return files.stream()
+            .flatMap(file -> file.hotBucketRowCounts().entrySet().stream())
+            .filter(hotBucket -> shard.buckets().contains(hotBucket.getKey()))
+            .mapToLong(Map.Entry::getValue)
+            .sum()
+        / shard.stripeCount();
   }
 
   /** Estimates the rows of {@code shard} in {@code files}, whatever their time. */

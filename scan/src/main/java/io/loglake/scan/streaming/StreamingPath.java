@@ -31,6 +31,9 @@ public final class StreamingPath {
   /** The state of an aggregate for each row, if few rows share a group. */
   private static final int STATE_BYTES_PER_ROW = 100;
 
+  /** The state for each row of a typical funnel. An aggregate that needs more runs in passes. */
+  private static final int TYPICAL_STATE_BYTES_PER_ROW = 25;
+
   /** Smaller slices fit the CPU cache better, but each decodes one page of every file again. */
   private static final long SLICE_ROWS_PER_FILE = 16L * DataFileWriter.COMPACTED_PAGE_ROWS;
 
@@ -99,11 +102,9 @@ public final class StreamingPath {
     return slices.stream();
   }
 
-  private int getMaxSliceRows() {
+  private int getMaxSliceRows(int bytesPerRow) {
     return Math.clamp(
-        scope.context().getOperatorMemoryShare() / STATE_BYTES_PER_ROW,
-        1,
-        scope.table().getSegmentRows());
+        scope.context().getOperatorMemoryShare() / bytesPerRow, 1, scope.table().getSegmentRows());
   }
 
   private BatchStream openBucketRanges(Function<ShardSlice, BatchStream> opener) {
@@ -116,13 +117,16 @@ public final class StreamingPath {
   private Stream<ShardSlice> splitByBucket(ShardSlice slice) {
     List<DataFile> files = slice.listFiles(scope.snapshot());
     return slice.splitByBucket(
-        files, Math.min(getMaxSliceRows(), files.size() * SLICE_ROWS_PER_FILE));
+        files,
+        Math.min(getMaxSliceRows(TYPICAL_STATE_BYTES_PER_ROW), files.size() * SLICE_ROWS_PER_FILE),
+        getMaxSliceRows(STATE_BYTES_PER_ROW));
   }
 
   /** No group spans two bucket ranges, so the results of a slice are final. */
   private BatchStream aggregateByKey(PlanNode.Aggregate aggregate, ShardSlice slice) {
     List<DataFile> files = slice.listFiles(scope.snapshot());
-    if (slice.estimateBucketRows(files) <= getMaxSliceRows()
+    if (slice.shard().buckets().getBucketCount() > 1
+        || slice.estimateBucketRows(files) <= getMaxSliceRows(STATE_BYTES_PER_ROW)
         || aggregate.calls().stream()
             .noneMatch(call -> call.function().equals(AggregateCall.FUNNEL_FUNCTION))) {
       return executePlan(aggregate, slice);
@@ -144,7 +148,8 @@ public final class StreamingPath {
     }
     List<ShardSlice> intervals =
         slice.splitByTime(
-            pageTimes, Math.ceilDiv(getMaxSliceRows(), DataFileWriter.COMPACTED_PAGE_ROWS));
+            pageTimes,
+            Math.ceilDiv(getMaxSliceRows(STATE_BYTES_PER_ROW), DataFileWriter.COMPACTED_PAGE_ROWS));
     return new IntervalAggregation(
         aggregate,
         scan.findOutputs(PageScan.TIME_INDEX),

@@ -62,7 +62,7 @@ public record ExpressionDerivation(List<Column> inputs, Expression expression)
         : null;
   }
 
-  static boolean isMapKey(Expression expression) {
+  public static boolean isMapKey(Expression expression) {
     return expression instanceof Call call
         && call.function().equals("element_at")
         && call.arguments().getFirst() instanceof ColumnReference
