@@ -50,16 +50,11 @@ final class ColumnGatherer {
     ColumnVector gatherRows(int start, int count);
   }
 
-  /** {@code positions} are distinct input rows in output order. */
-  ColumnGatherer(int inputRowCount, int[] positions, int maxPageRows) {
+  private ColumnGatherer(int[] slots, int[] sortedSlots, int maxPageRows) {
+    int inputRowCount = slots.length;
     isStagedInInputOrder = inputRowCount <= MAX_CACHED_ROW_COUNT;
-    slots = new int[inputRowCount];
-    if (isStagedInInputOrder) {
-      Arrays.setAll(slots, row -> row);
-      sortedSlots = positions;
-    } else {
-      sortedSlots = assignSlots(positions, slots);
-    }
+    this.slots = slots;
+    this.sortedSlots = sortedSlots;
     stagedLongs = new long[inputRowCount + 1];
     stagedInts = new int[inputRowCount + 1];
     stagedNulls = new boolean[inputRowCount + 1];
@@ -67,6 +62,21 @@ final class ColumnGatherer {
     pageInts = new int[maxPageRows];
     pageOffsets = new int[maxPageRows + 1];
     pageNulls = new boolean[maxPageRows];
+  }
+
+  /** {@code positions} are distinct input rows in output order. */
+  static ColumnGatherer create(int inputRowCount, int[] positions, int maxPageRows) {
+    int[] slots = new int[inputRowCount];
+    if (inputRowCount > MAX_CACHED_ROW_COUNT) {
+      return new ColumnGatherer(slots, assignSlots(positions, slots), maxPageRows);
+    }
+    Arrays.setAll(slots, row -> row);
+    return new ColumnGatherer(slots, positions, maxPageRows);
+  }
+
+  /** Returns a gatherer of the same rows with its own buffers, for another thread. */
+  ColumnGatherer copyWithNewBuffers() {
+    return new ColumnGatherer(slots, sortedSlots, pageLongs.length);
   }
 
   /** Fills {@code slots}, and returns the slot of each position. */

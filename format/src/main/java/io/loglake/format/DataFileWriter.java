@@ -1,6 +1,7 @@
 package io.loglake.format;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Futures;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
@@ -21,6 +22,10 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -66,6 +71,7 @@ public final class DataFileWriter {
   private final IndexBuilder index = new IndexBuilder();
   private final List<ColumnWidth> widths;
   private int maxPageRows;
+  private int threadCount = 1;
   private long rowCount;
   private long rowChecksum;
 
@@ -109,10 +115,14 @@ public final class DataFileWriter {
     return new DataFileWriter(schema, level).writeRows(path, batches);
   }
 
-  /** As {@link #writeFile}, with pages of about the slice of one of {@code readerCount} nodes. */
+  /**
+   * As {@link #writeFile}, with pages of about the slice of one of {@code readerCount} nodes. The
+   * content does not depend on {@code threadCount}, which includes the calling thread.
+   */
   public static EncodedFile writeLevel0File(
-      TableSchema schema, int readerCount, String path, List<Batch> batches) {
+      TableSchema schema, int readerCount, int threadCount, String path, List<Batch> batches) {
     DataFileWriter writer = new DataFileWriter(schema, 0);
+    writer.threadCount = threadCount;
     long sliceRows = batches.stream().mapToLong(Batch::rowCount).sum() / Math.max(1, readerCount);
     writer.maxPageRows = Math.clamp(sliceRows, MIN_LEVEL_0_PAGE_ROWS, LEVEL_0_PAGE_ROWS);
     return writer.writeRows(path, batches);
@@ -150,7 +160,7 @@ public final class DataFileWriter {
     int inputRowCount = batches.stream().mapToInt(Batch::rowCount).reduce(0, Math::addExact);
 
     List<RowRange> pages = PageSplitter.splitRows(batches, inputRowCount, positions, maxPageRows);
-    ColumnGatherer gatherer = new ColumnGatherer(inputRowCount, positions, maxPageRows);
+    ColumnGatherer gatherer = ColumnGatherer.create(inputRowCount, positions, maxPageRows);
     // The text of a row that is not written must not outlive that row in a dictionary of this file.
     BitSet skippedRows = new BitSet();
     if (positions.length < inputRowCount) {
@@ -160,23 +170,51 @@ public final class DataFileWriter {
       }
     }
     RowChecksum checksum = new RowChecksum(positions.length);
+    var rows = new AppendedRows(batches, skippedRows, pages);
+    // The bounds of the bucket key tell the other columns which pages have one key.
+    int keyIndex = schema.getColumnIndex(schema.bucketFieldId());
+    Queue<Integer> columnIndexes = new ConcurrentLinkedQueue<>(List.of(keyIndex));
+    writeColumns(rows, columnIndexes, gatherer, checksum);
+    IntStream.range(0, writersByColumn.size())
+        .filter(columnIndex -> columnIndex != keyIndex)
+        .forEach(columnIndexes::add);
+    List<Future<RowChecksum>> otherChecksums = new ArrayList<>();
+    for (int count = 1; count < threadCount; count++) {
+      var task =
+          new FutureTask<>(
+              () -> {
+                var partialChecksum = new RowChecksum(positions.length);
+                writeColumns(rows, columnIndexes, gatherer.copyWithNewBuffers(), partialChecksum);
+                return partialChecksum;
+              });
+      Thread.ofPlatform().daemon().name("column-encoder").start(task);
+      otherChecksums.add(task);
+    }
+    writeColumns(rows, columnIndexes, gatherer, checksum);
+    otherChecksums.forEach(other -> checksum.addColumns(Futures.getUnchecked(other)));
+    pages.forEach(page -> index.finishPage(page.getRowCount()));
+    rowCount += positions.length;
+    rowChecksum += checksum.computeSum();
+  }
+
+  private record AppendedRows(List<Batch> batches, BitSet skippedRows, List<RowRange> pages) {}
+
+  /** Removes and writes columns until {@code columnIndexes}, which threads may share, is empty. */
+  private void writeColumns(
+      AppendedRows rows,
+      Queue<Integer> columnIndexes,
+      ColumnGatherer gatherer,
+      RowChecksum checksum) {
     try (PageCodec codec = PageCodec.acquire()) {
-      // The bucket key comes first, because its bounds tell the other columns which pages have one
-      // key.
-      int keyIndex = schema.getColumnIndex(schema.bucketFieldId());
-      for (int step = 0; step < writersByColumn.size(); step++) {
-        int columnIndex = (keyIndex + step) % writersByColumn.size();
+      while (columnIndexes.poll() instanceof Integer columnIndex) {
         writeColumn(
             columnIndex,
-            stageColumn(columnIndex, batches, skippedRows, gatherer),
-            pages,
+            stageColumn(columnIndex, rows.batches(), rows.skippedRows(), gatherer),
+            rows.pages(),
             checksum,
             codec);
       }
     }
-    pages.forEach(page -> index.finishPage(page.getRowCount()));
-    rowCount += positions.length;
-    rowChecksum += checksum.computeSum();
   }
 
   private ColumnGatherer.StagedColumn stageColumn(

@@ -50,6 +50,13 @@ public final class RowChecksum {
     }
   }
 
+  /** Adds the columns of {@code other}, which has the same rows. */
+  void addColumns(RowChecksum other) {
+    for (int row = 0; row < rowHashes.length; row++) {
+      rowHashes[row] += other.rowHashes[row];
+    }
+  }
+
   long computeSum() {
     long sum = 0;
     for (long rowHash : rowHashes) {

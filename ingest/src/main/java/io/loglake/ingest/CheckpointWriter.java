@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -43,19 +44,32 @@ public final class CheckpointWriter {
   /** How long an uploaded file waits for its slices to reach the query nodes. */
   private static final Duration MAX_PUSH_DELAY = Duration.ofSeconds(1);
 
+  private static final int MAX_THREADS_PER_FILE = 4;
+  private static final long MIN_BYTES_PER_THREAD = 16 << 20;
+
+  /** Twice the buffers of one more thread, so that they stay below half the size of the rows. */
+  private static final int MIN_ROW_BYTES_PER_THREAD = 50;
+
   private final Catalog catalog;
   private final ObjectStore objectStore;
   private final long targetFileBytes;
   private final SliceSink slices;
+  private final int coreCount;
+  private final AtomicInteger encodingFileCount = new AtomicInteger();
   private final Map<String, String> uploadFailuresByPath = new ConcurrentHashMap<>();
 
   /** A checkpoint whose file would exceed twice {@code targetFileBytes} gets several files. */
   public CheckpointWriter(Catalog catalog, ObjectStore objectStore, long targetFileBytes) {
-    this(catalog, objectStore, targetFileBytes, SliceSink.NONE);
+    this(catalog, objectStore, targetFileBytes, SliceSink.NONE, 1);
   }
 
   public CheckpointWriter(
-      Catalog catalog, ObjectStore objectStore, long targetFileBytes, SliceSink slices) {
+      Catalog catalog,
+      ObjectStore objectStore,
+      long targetFileBytes,
+      SliceSink slices,
+      int coreCount) {
+    this.coreCount = coreCount;
     this.slices = slices;
     this.targetFileBytes = targetFileBytes;
     this.catalog = catalog;
@@ -137,11 +151,7 @@ public final class CheckpointWriter {
             "path allocation",
             () -> BucketPaths.addBuckets(catalog.allocateFilePath(tableId), BucketRange.ALL));
     EncodedFile encoded =
-        DataFileWriter.writeLevel0File(
-            schema,
-            slices.countReaders(),
-            path,
-            batches.stream().filter(batch -> batch.rowCount() > 0).toList());
+        encodeFile(schema, path, batches.stream().filter(batch -> batch.rowCount() > 0).toList());
     // Splitting cannot shrink a file that consists of one row, or mostly of its footer.
     if (encoded.content().length > 2 * targetFileBytes
         && batches.stream().mapToLong(Batch::rowCount).sum() > 1
@@ -158,6 +168,22 @@ public final class CheckpointWriter {
     uploadFile(path, encoded.content());
     Futures.await(push.completeOnTimeout(null, MAX_PUSH_DELAY.toMillis(), TimeUnit.MILLISECONDS));
     return List.of(encoded.file());
+  }
+
+  /** Concurrent files share the cores. */
+  private EncodedFile encodeFile(TableSchema schema, String path, List<Batch> batches) {
+    long sizeBytes = batches.stream().mapToLong(Batch::getSizeBytes).sum();
+    long rowCount = batches.stream().mapToLong(Batch::rowCount).sum();
+    long usefulThreadCount =
+        1 + sizeBytes / Math.max(MIN_BYTES_PER_THREAD, MIN_ROW_BYTES_PER_THREAD * rowCount);
+    int coreShare = coreCount / encodingFileCount.incrementAndGet();
+    try {
+      int threadCount = Math.clamp(Math.min(usefulThreadCount, coreShare), 1, MAX_THREADS_PER_FILE);
+      return DataFileWriter.writeLevel0File(
+          schema, slices.countReaders(), threadCount, path, batches);
+    } finally {
+      encodingFileCount.decrementAndGet();
+    }
   }
 
   private void uploadFile(String path, byte[] content) {

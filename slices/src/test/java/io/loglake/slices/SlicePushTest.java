@@ -230,7 +230,7 @@ class SlicePushTest {
             _ -> true,
             event -> batch.appendEvent(event, 0, batch.getRowCount()));
     return DataFileWriter.writeLevel0File(
-        EventSchema.TABLE_SCHEMA, 1000, "file", List.of(batch.build()));
+        EventSchema.TABLE_SCHEMA, 1000, 1, "file", List.of(batch.build()));
   }
 
   private static NodeContext createContext(String nodeId) {

@@ -86,7 +86,8 @@ public final class WriterService implements AutoCloseable {
                 catalog,
                 objectStore,
                 settings.get(FileSettings.TARGET_FILE_SIZE),
-                new SlicePublisher(node, catalog, rpcServer, rpcClient)),
+                new SlicePublisher(node, catalog, rpcServer, rpcClient),
+                node.coreCount()),
             Executors.newFixedThreadPool(
                 node.coreCount() + 1,
                 Thread.ofPlatform().daemon().name("ingest-encoder-", 0).factory()),

@@ -83,7 +83,8 @@ public final class FreshFilesCommand implements Callable<Integer> {
     EncodedFile fullPages =
         DataFileWriter.writeFile(EventSchema.TABLE_SCHEMA, 0, "unnamed", freshRows);
     EncodedFile fresh =
-        DataFileWriter.writeLevel0File(EventSchema.TABLE_SCHEMA, nodeCount, "unnamed", freshRows);
+        DataFileWriter.writeLevel0File(
+            EventSchema.TABLE_SCHEMA, nodeCount, 1, "unnamed", freshRows);
     EncodedFile compacted =
         DataFileWriter.writeFile(
             EventSchema.TABLE_SCHEMA,
