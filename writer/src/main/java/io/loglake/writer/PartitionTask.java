@@ -31,6 +31,8 @@ final class PartitionTask {
   /** The records behind the end of the log at the last fetch. */
   volatile long lagRecords;
 
+  volatile boolean isLagKnown;
+
   /** Why the last attempt to read failed, or null if it succeeded. */
   volatile @Nullable String failure;
 
@@ -189,6 +191,7 @@ final class PartitionTask {
 
   void recordLag(long recordCount) {
     lagRecords = recordCount;
+    isLagKnown = true;
     if (recordCount == 0 && session instanceof ReadSession current) {
       current.recordLogEnd();
     }

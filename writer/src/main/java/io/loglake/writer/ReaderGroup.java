@@ -140,6 +140,14 @@ final class ReaderGroup implements AutoCloseable {
     List<SourceReader> newReaders =
         Stream.generate(readerFactory).limit(readerCount - readers.size()).toList();
     readers.addAll(newReaders);
+    // With a backlog, the first responses have room for only a few partitions.
+    long meanKnownLag =
+        (long)
+            tasks.values().stream()
+                .filter(task -> task.isLagKnown)
+                .mapToLong(task -> task.lagRecords)
+                .average()
+                .orElse(0);
     Map<PartitionTask, Long> weights = new HashMap<>();
     tasks
         .values()
@@ -148,7 +156,7 @@ final class ReaderGroup implements AutoCloseable {
                 weights.put(
                     task,
                     1
-                        + task.lagRecords
+                        + (task.isLagKnown ? task.lagRecords : meanKnownLag)
                         + Math.min(task.recentRecordCount.get(), MAX_SHRINK_RECORDS) / 16));
     long[] loads = new long[readerCount];
     List<Set<PartitionTask>> tasksByReader =
