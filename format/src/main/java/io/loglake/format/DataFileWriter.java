@@ -191,7 +191,8 @@ public final class DataFileWriter {
       otherChecksums.add(task);
     }
     writeColumns(rows, columnIndexes, gatherer, checksum);
-    otherChecksums.forEach(other -> checksum.addColumns(Futures.getUnchecked(other)));
+    otherChecksums.forEach(
+        other -> checksum.addColumns(Objects.requireNonNull(Futures.getUnchecked(other))));
     pages.forEach(page -> index.finishPage(page.getRowCount()));
     rowCount += positions.length;
     rowChecksum += checksum.computeSum();

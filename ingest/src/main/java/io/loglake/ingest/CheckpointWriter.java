@@ -26,7 +26,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -55,7 +54,6 @@ public final class CheckpointWriter {
   private final long targetFileBytes;
   private final SliceSink slices;
   private final int coreCount;
-  private final AtomicInteger encodingFileCount = new AtomicInteger();
   private final Map<String, String> uploadFailuresByPath = new ConcurrentHashMap<>();
 
   /** A checkpoint whose file would exceed twice {@code targetFileBytes} gets several files. */
@@ -170,20 +168,14 @@ public final class CheckpointWriter {
     return List.of(encoded.file());
   }
 
-  /** Concurrent files share the cores. */
   private EncodedFile encodeFile(TableSchema schema, String path, List<Batch> batches) {
     long sizeBytes = batches.stream().mapToLong(Batch::getSizeBytes).sum();
     long rowCount = batches.stream().mapToLong(Batch::rowCount).sum();
     long usefulThreadCount =
         1 + sizeBytes / Math.max(MIN_BYTES_PER_THREAD, MIN_ROW_BYTES_PER_THREAD * rowCount);
-    int coreShare = coreCount / encodingFileCount.incrementAndGet();
-    try {
-      int threadCount = Math.clamp(Math.min(usefulThreadCount, coreShare), 1, MAX_THREADS_PER_FILE);
-      return DataFileWriter.writeLevel0File(
-          schema, slices.countReaders(), threadCount, path, batches);
-    } finally {
-      encodingFileCount.decrementAndGet();
-    }
+    int threadCount = Math.clamp(usefulThreadCount, 1, Math.min(coreCount, MAX_THREADS_PER_FILE));
+    return DataFileWriter.writeLevel0File(
+        schema, slices.countReaders(), threadCount, path, batches);
   }
 
   private void uploadFile(String path, byte[] content) {
