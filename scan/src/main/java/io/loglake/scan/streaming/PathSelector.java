@@ -5,8 +5,10 @@ import io.loglake.cache.TableCache;
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.derived.DerivedColumns;
+import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
 import io.loglake.engine.aggregate.AggregateRegistry;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
@@ -19,6 +21,7 @@ import io.loglake.scan.task.FileSearches;
 import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanScope;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -51,6 +54,11 @@ public final class PathSelector {
   /** Returns null unless the leftmost leaf of {@code node} is a scan that bypasses the cache. */
   public @Nullable StreamingPath trySelectStreaming(ScanScope scope, PlanNode node) {
     PlanNode leaf = findLeaf(node);
+    if (policy == StreamingPolicy.AUTO
+        && !isStreamedByLeaf.containsKey(leaf)
+        && fitsCache(scope, leaf)) {
+      isStreamedByLeaf.put(leaf, false);
+    }
     return isStreamedByLeaf.getOrDefault(leaf, true)
             && tryCreateScan(scope, node) instanceof PageScan scan
             && isStreamedByLeaf.computeIfAbsent(leaf, _ -> shouldStream(scan))
@@ -66,6 +74,27 @@ public final class PathSelector {
     }
     isStreamedByLeaf.put(findLeaf(node), true);
     return new StreamingPath(node, scan);
+  }
+
+  /** Returns whether the node's rows of all times would fit easily. Reads no files or segments. */
+  private static boolean fitsCache(ScanScope scope, PlanNode leaf) {
+    BlockCache blocks = scope.table().getBlocks();
+    double tableShare =
+        (double)
+                Math.max(countBuckets(scope.shards()), countBuckets(scope.table().getOwnedShards()))
+            / Buckets.BUCKET_COUNT;
+    return leaf instanceof PlanNode.TableScan scan
+        && !blocks.isOvercommitted()
+        && tableShare * scope.snapshot().getRowCount() * Long.BYTES * scan.columns().size()
+            < blocks.getMemoryCapacityBytes();
+  }
+
+  private static int countBuckets(Collection<Shard> shards) {
+    int bucketCount = 0;
+    for (Shard shard : shards) {
+      bucketCount += shard.buckets().getBucketCount();
+    }
+    return bucketCount;
   }
 
   private static PlanNode findLeaf(PlanNode node) {
@@ -160,8 +189,7 @@ public final class PathSelector {
               : DerivedColumns.isDerived(column) ? MAP_KEY_NANOS : COLUMN_NANOS;
     }
     return rowNanos
-        * scan.scope.shards().stream()
-            .map(shard -> new ShardSlice(shard, scan.times))
+        * scan.listSlices().stream()
             .mapToDouble(slice -> slice.estimateBucketRows(slice.listFiles(scan.scope.snapshot())))
             .sum();
   }
