@@ -55,15 +55,27 @@ final class CohortPath {
     try {
       ScanScope leftScope = scope;
       PlanNode replacement;
-      if (SemiJoins.isMembershipTest(join)) {
+      boolean isMembershipTest = SemiJoins.isMembershipTest(join);
+      // A streamed scan has no key ordinals.
+      if (isMembershipTest && source.selector().trySelectStreaming(scope, join) == null) {
         leftScope = scope.addCohort(computeCohort(source, join, memory));
         replacement = SemiJoins.createOutput(join, join.left());
       } else {
-        Batch rows = materializeRows(source, join.right(), memory);
+        PlanNode.Join inlined =
+            isMembershipTest
+                ? new PlanNode.Join(
+                    join.type(),
+                    join.left(),
+                    SemiJoins.selectRightKeys(join),
+                    join.leftKeys(),
+                    List.of(0),
+                    null)
+                : join;
+        Batch rows = materializeRows(source, inlined.right(), memory);
         memory.reserve(
             rows.getSizeBytes() + INLINED_VALUE_BYTES * rows.rowCount() * rows.columns().size());
         replacement =
-            Objects.requireNonNull(JoinInliner.tryInline(join, join.left(), List.of(rows)));
+            Objects.requireNonNull(JoinInliner.tryInline(inlined, join.left(), List.of(rows)));
       }
       scope.context().addCount(Counter.PATH_COHORT, 1);
       return new ReleasingStream(

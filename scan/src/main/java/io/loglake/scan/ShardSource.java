@@ -18,7 +18,7 @@ record ShardSource(ScanScope scope, PathSelector selector) implements PlanSource
   @Override
   public @Nullable BatchStream tryOpen(PlanNode node) {
     if (selector.trySelectStreaming(scope, node) instanceof StreamingPath path) {
-      return path.tryOpen();
+      return tryOpenStreamed(path, node);
     }
     try {
       return tryOpenCached(node);
@@ -26,10 +26,16 @@ record ShardSource(ScanScope scope, PathSelector selector) implements PlanSource
       // The blocks that other queries pin may leave too little memory for those of a kernel.
       if (failure.getErrorCode() == ErrorCode.OVERLOADED
           && selector.tryForceStreaming(scope, node) instanceof StreamingPath path) {
-        return path.tryOpen();
+        return tryOpenStreamed(path, node);
       }
       throw failure;
     }
+  }
+
+  /** A funnel runs in bounded memory only directly over its scan, so its cohorts become filters. */
+  private @Nullable BatchStream tryOpenStreamed(StreamingPath path, PlanNode node) {
+    BatchStream rows = path.tryOpen();
+    return rows == null && FunnelPath.matches(node) ? CohortPath.tryOpen(this, node) : rows;
   }
 
   private @Nullable BatchStream tryOpenCached(PlanNode node) {

@@ -12,6 +12,7 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.memory.SimpleQueryContext;
+import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.streaming.StreamingPolicy;
@@ -37,6 +38,8 @@ class StreamingPathTest {
               new Column(12, "event_time", DataType.TIMESTAMP, true),
               new Column(13, "kind", DataType.BIGINT, true)),
           List.of());
+  private static final List<String> MODES =
+      List.of("default", "strict_once", "strict_increase", "strict_order");
 
   private final Plans plans = new Plans(SCHEMA);
   private final Random random = new Random(1);
@@ -45,7 +48,9 @@ class StreamingPathTest {
     return LongStream.range(0, Long.getLong("scan.seedCount", 3));
   }
 
-  /** Steps are rare, so that most levels depend on one chain that spans several time intervals. */
+  /**
+   * Most steps are rare, so that most levels depend on one chain that spans several time intervals.
+   */
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("getSeeds")
   void matchesCachedPathOnHotKeys(long seed, @TempDir Path directory) {
@@ -58,7 +63,11 @@ class StreamingPathTest {
         List<Expression> steps =
             random
                 .longs(random.nextInt(1, 8), 0, 8000)
-                .mapToObj(kind -> plans.compare("kind", "in", kind, kind + random.nextInt(2)))
+                .mapToObj(
+                    kind ->
+                        random.nextInt(3) == 0
+                            ? plans.compare("kind", "<", kind)
+                            : plans.compare("kind", "in", kind, kind + random.nextInt(2)))
                 .toList();
         PlanNode plan =
             plans.funnel(
@@ -67,6 +76,11 @@ class StreamingPathTest {
                 1L << random.nextInt(8, 17),
                 steps);
         assertMatchesCachedPath(table, plan, new SimpleQueryContext());
+        PlanNode strictPlan = Plans.addFunnelModes(plan, MODES.get(repetition % MODES.size()));
+        assertMatchesCachedPath(
+            table,
+            random.nextBoolean() ? strictPlan : selectStepTimes(strictPlan),
+            new SimpleQueryContext());
       }
     }
   }
@@ -79,7 +93,12 @@ class StreamingPathTest {
       for (int file = 0; file < 4; file++) {
         appendRows(table, 500_000, keyCount, file * 500_000L, 1_000_000, 3);
       }
-      for (PlanNode plan : List.of(createFunnel(), createReport(0))) {
+      for (PlanNode plan :
+          List.of(
+              createFunnel(),
+              createReport(0),
+              Plans.countLevels(Plans.addFunnelModes(createLevels(), "strict_order")),
+              addCohort(createFunnel()))) {
         assertMatchesCachedPath(table, plan, new SimpleQueryContext(8 << 20));
       }
     }
@@ -150,17 +169,51 @@ class StreamingPathTest {
                 SHARDS,
                 new SimpleQueryContext(),
                 StreamingPolicy.NEVER));
-    assertThat(context.getCount(Counter.PATH_STREAMED)).isOne();
+    assertThat(context.getCount(Counter.PATH_STREAMED)).isPositive();
+    assertThat(context.getCount(Counter.CACHE_HITS)).isZero();
     assertThat(context.getReservedBytes()).isZero();
   }
 
+  private static PlanNode selectStepTimes(PlanNode plan) {
+    PlanNode.Aggregate funnel = (PlanNode.Aggregate) plan;
+    AggregateCall call = funnel.calls().getFirst();
+    return new PlanNode.Aggregate(
+        funnel.input(),
+        funnel.groupColumns(),
+        List.of(
+            new AggregateCall(
+                AggregateCall.FUNNEL_TIMES_FUNCTION,
+                call.arguments(),
+                call.constants(),
+                false,
+                -1,
+                List.of(),
+                DataType.createArray(DataType.TIMESTAMP))));
+  }
+
+  /** Keeps the keys that have an early row. */
+  private PlanNode addCohort(PlanNode node) {
+    return node instanceof PlanNode.TableScan
+        ? new PlanNode.Join(
+            PlanNode.JoinType.SEMI,
+            node,
+            plans.scan(List.of(plans.compare("event_time", "<", 10_000L))),
+            List.of(0),
+            List.of(0),
+            null)
+        : node.withChildren(List.of(addCohort(node.getChildren().getFirst())));
+  }
+
   private PlanNode createFunnel() {
-    return Plans.countLevels(
-        plans.funnel(
-            List.of(),
-            List.of(),
-            100_000,
-            LongStream.range(0, 4).mapToObj(kind -> plans.compare("kind", "=", kind)).toList()));
+    return Plans.countLevels(createLevels());
+  }
+
+  private PlanNode createLevels() {
+    return plans.funnel(
+        List.of(),
+        List.of(),
+        100_000,
+        LongStream.range(0, 4).mapToObj(kind -> plans.compare("kind", "=", kind)).toList());
   }
 
   private PlanNode createReport(long startMillis) {

@@ -10,16 +10,24 @@ import io.loglake.core.vector.Vectors;
 import io.loglake.engine.hash.GroupIndex;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.plan.AggregateCall;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** {@code window_funnel} and {@code window_funnel_times}. It keeps the events of all groups. */
 final class FunnelAccumulator implements Accumulator {
+  private static final int EVENT_BYTES = 16;
+
   private final AggregateStep step;
   private final FunnelDefinition funnel;
   private final boolean needsStepTimes;
   private final DataType resultType;
   private final MemoryAccount memory;
   private final FunnelMatcher matcher;
+
+  /** The state of the groups whose events of earlier intervals have been removed. */
+  private final Int2ObjectMap<FunnelChains> chainsByGroup = new Int2ObjectOpenHashMap<>();
+
   private int[] eventGroups = new int[0];
   private long[] eventTimes = new long[0];
   private int[] eventMasks = new int[0];
@@ -131,27 +139,40 @@ final class FunnelAccumulator implements Accumulator {
   @Override
   public void finishInterval() {
     // A partial state may be merged with events of any time.
-    if (step != AggregateStep.COMPLETE || needsStepTimes || !funnel.modes().isEmpty()) {
+    if (step != AggregateStep.COMPLETE) {
       return;
     }
     GroupIndex events = getIndex();
+    int[] offsets = events.offsets();
     for (int group = 0; group < groupCount; group++) {
-      int groupSize = loadEvents(events, group);
-      int keptCount = matcher.compactEvents(groupTimes, groupMasks, groupSize);
-      for (int event = 0; event < groupSize; event++) {
-        int position = events.positions()[events.offsets()[group] + event];
-        eventTimes[position] = groupTimes[event];
-        eventMasks[position] = event < keptCount ? groupMasks[event] : 0;
+      if ((long) EVENT_BYTES * (offsets[group + 1] - offsets[group])
+          > FunnelChains.estimateBytes(funnel)) {
+        foldEvents(events, group, chainsByGroup.computeIfAbsent(group, _ -> createChains()));
+        for (int event = offsets[group]; event < offsets[group + 1]; event++) {
+          eventGroups[events.positions()[event]] = -1;
+        }
       }
     }
     discardIndex();
     int previousCount = eventCount;
     eventCount = 0;
     for (int event = 0; event < previousCount; event++) {
-      if (eventMasks[event] != 0) {
+      if (eventGroups[event] >= 0) {
         appendEvent(eventGroups[event], eventTimes[event], eventMasks[event]);
       }
     }
+  }
+
+  private FunnelChains createChains() {
+    memory.reserve(FunnelChains.estimateBytes(funnel));
+    return new FunnelChains(funnel);
+  }
+
+  /** Adds the events of {@code group} to {@code chains}, and returns the level. */
+  private int foldEvents(GroupIndex events, int group, FunnelChains chains) {
+    int groupSize = loadEvents(events, group);
+    matcher.sortEvents(groupTimes, groupMasks, 0, groupSize);
+    return chains.addEvents(groupTimes, groupMasks, 0, groupSize);
   }
 
   private GroupIndex getIndex() {
@@ -167,6 +188,15 @@ final class FunnelAccumulator implements Accumulator {
     GroupIndex events = getIndex();
     VectorBuilder results = new VectorBuilder(resultType);
     for (int group = start; group < start + count; group++) {
+      if (chainsByGroup.get(group) instanceof FunnelChains chains) {
+        int level = foldEvents(events, group, chains);
+        if (needsStepTimes) {
+          results.appendValue(level == 0 ? null : chains.listTimes());
+        } else {
+          results.appendLong(level);
+        }
+        continue;
+      }
       int groupSize = loadEvents(events, group);
       if (step.writesStates()) {
         results.appendValue(

@@ -46,6 +46,17 @@ final class FunnelChains {
   int findLongestChain(long[] times, int[] masks, int from, int to) {
     openSteps = 0;
     level = 0;
+    return addEvents(times, masks, from, to);
+  }
+
+  static long estimateBytes(FunnelDefinition funnel) {
+    return 128 + funnel.stepCount() * (32 + (long) Long.BYTES * funnel.stepCount());
+  }
+
+  /**
+   * As {@link #findLongestChain}, but continues after the earlier events, whose times are lower.
+   */
+  int addEvents(long[] times, int[] masks, int from, int to) {
     for (int start = from, end = from; start < to && level < stepCount; start = end) {
       int tieSteps = 0;
       int repeatingSteps = -1;

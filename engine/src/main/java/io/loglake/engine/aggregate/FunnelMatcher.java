@@ -62,24 +62,6 @@ public final class FunnelMatcher {
     return from == to ? null : FunnelEvents.encode(times, masks, from, to);
   }
 
-  /**
-   * Replaces the events {@code 0..count} by at most one for each step, and returns their number.
-   * With any events of later times, they give the same level. The funnel must have no modes.
-   */
-  int compactEvents(long[] times, int[] masks, int count) {
-    if (count <= funnel.stepCount()) {
-      return count;
-    }
-    sortEvents(times, masks, 0, count);
-    int level = matchSteps(times, masks, 0, count, -1 >>> -funnel.stepCount());
-    // One event at the start of the latest chain of each length has all steps of that chain.
-    for (int length = 1; length <= level; length++) {
-      times[level - length] = deadlines[length] - funnel.window();
-      masks[level - length] = -1 >>> -length;
-    }
-    return level;
-  }
-
   private FunnelChains getChains() {
     if (chains == null) {
       chains = new FunnelChains(funnel);
@@ -88,21 +70,15 @@ public final class FunnelMatcher {
   }
 
   private int computeDefaultLevel(long[] times, int[] masks, int from, int to) {
+    long[] deadlines = this.deadlines;
+    Arrays.fill(deadlines, Long.MIN_VALUE);
+    long window = funnel.window();
     int seenSteps = 0;
     for (int event = from; event < to; event++) {
       seenSteps |= masks[event];
     }
     // The steps before the first one that no event satisfies.
-    return matchSteps(times, masks, from, to, seenSteps & ~(seenSteps + 1));
-  }
-
-  /**
-   * Sets {@link #deadlines} and returns the level. Stops once a chain has {@code reachableSteps}.
-   */
-  private int matchSteps(long[] times, int[] masks, int from, int to, int reachableSteps) {
-    long[] deadlines = this.deadlines;
-    Arrays.fill(deadlines, Long.MIN_VALUE);
-    long window = funnel.window();
+    int reachableSteps = seenSteps & ~(seenSteps + 1);
     int reachedSteps = 0;
     for (int event = from; event < to && reachedSteps != reachableSteps; ) {
       long time = times[event];
