@@ -54,6 +54,17 @@ class DiskAdmissionTest {
   }
 
   @Test
+  void reportsSpareBytesAboveTheReserveOfASharedDisk() {
+    cluster.settings.put("blob.max_size", "3000000");
+    cluster.startNodes(3);
+    assertThat(Futures.await(cluster.store.fetchSpareBytes())).isEqualTo(850_000);
+
+    Futures.await(cluster.store.writeObject("a", new byte[2_600_000]));
+
+    assertThat(Futures.await(cluster.store.fetchSpareBytes())).isZero();
+  }
+
+  @Test
   void requiresTheHighestDeclaredCountAlsoOfADownNode() {
     cluster.settings.put("blob.min_replicas", "1");
     cluster.startNodes(1);

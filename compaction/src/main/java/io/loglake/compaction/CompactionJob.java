@@ -6,7 +6,6 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.cluster.BackgroundSlowdown;
 import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.MemoryObjectStore;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -35,6 +35,7 @@ final class CompactionJob {
   private final MergeCandidates.Key key;
   private final TableSchema schema;
   private final JobPlan plan;
+  private final IntSupplier maxRunningTaskCount;
 
   CompactionJob(
       Catalog catalog,
@@ -43,7 +44,9 @@ final class CompactionJob {
       long targetFileBytes,
       MergeCandidates.Key key,
       TableSchema schema,
-      JobPlan plan) {
+      JobPlan plan,
+      IntSupplier maxRunningTaskCount) {
+    this.maxRunningTaskCount = maxRunningTaskCount;
     this.catalog = catalog;
     this.store = store;
     this.dispatcher = dispatcher;
@@ -158,8 +161,7 @@ final class CompactionJob {
     List<CompletableFuture<byte[]>> responses = new ArrayList<>();
     try {
       for (MergeTask task : tasks) {
-        int awaitedIndex =
-            responses.size() - plan.getMaxRunningTaskCount(BackgroundSlowdown.readFactor(catalog));
+        int awaitedIndex = responses.size() - maxRunningTaskCount.getAsInt();
         if (awaitedIndex >= 0) {
           Futures.await(responses.get(awaitedIndex));
         }

@@ -67,6 +67,7 @@ final class CompactionPlanner implements AutoCloseable {
   private final CompactionPolicy tinyTablePolicy;
   private final CompactionPolicy rejectedPolicy;
   private final FileReservations reservations;
+  private final SpareSpace spareSpace;
 
   private final ExecutorService jobThreads =
       Executors.newThreadPerTaskExecutor(
@@ -91,7 +92,11 @@ final class CompactionPlanner implements AutoCloseable {
   private boolean hasMerged;
 
   private record RunningJob(
-      MergeCandidates.Key key, MergeCandidates files, JobPlan plan, Future<CommitResult> result) {}
+      MergeCandidates.Key key,
+      MergeCandidates files,
+      JobPlan plan,
+      IntSupplier maxTaskCount,
+      Future<CommitResult> result) {}
 
   CompactionPlanner(
       NodeContext context,
@@ -113,6 +118,7 @@ final class CompactionPlanner implements AutoCloseable {
     tinyTablePolicy = new CompactionPolicy(settings, 0, false);
     rejectedPolicy = new CompactionPolicy(settings, MAX_REJECTED_RECORD_BYTES, false);
     reservations = new FileReservations(monotonicMillis);
+    spareSpace = new SpareSpace(store);
   }
 
   FileReservations getReservations() {
@@ -216,13 +222,15 @@ final class CompactionPlanner implements AutoCloseable {
             && files.hasStayedWithin(
                 CompactionSettings.computeMinSplitBytes(settings.targetFileBytes()));
     CompactionPolicy policy = isTinyTable ? tinyTablePolicy : fullPolicy;
+    boolean isPaced = !policy.isIdle(files.getIdleMillis(nowMillis));
     DailyLayout layout =
         DailyLayout.create(
-            settings,
-            context.clock().millis(),
-            BucketRing.listBlobMembers(catalog.getNodes()).size(),
-            TableOptions.parse(table.getDefinition()).retention());
-    Consumer<JobPlan> starter = plan -> startJob(key, key.getSchema(table), files, plan);
+                settings,
+                context.clock().millis(),
+                BucketRing.listBlobMembers(catalog.getNodes()).size(),
+                TableOptions.parse(table.getDefinition()).retention())
+            .withAdmission(sizeBytes -> admitsLayoutChange(sizeBytes, isPaced, nowMillis));
+    Consumer<JobPlan> starter = plan -> startJob(key, key.getSchema(table), files, plan, isPaced);
     planRetention(table, key, files, nowMillis).forEach(starter);
     startJobs(
         key,
@@ -244,6 +252,25 @@ final class CompactionPlanner implements AutoCloseable {
                 layout),
         starter);
     return files;
+  }
+
+  private boolean admitsLayoutChange(long sizeBytes, boolean isPaced, long nowMillis) {
+    List<RunningJob> peers = jobs.stream().filter(job -> job.plan.changesLayout()).toList();
+    return (!isPaced
+            || countRunningTasks(peers) < MergePacing.read(catalog).computeMaxLayoutTaskCount())
+        && spareSpace.canStore(
+            sizeBytes + peers.stream().mapToLong(job -> job.plan.computeInputBytes()).sum(),
+            nowMillis);
+  }
+
+  private long countRunningTasks(List<RunningJob> peers) {
+    return peers.stream()
+        .mapToLong(
+            job ->
+                Math.min(
+                    job.plan.estimateTaskCount(settings.targetFileBytes()),
+                    job.maxTaskCount.getAsInt()))
+        .sum();
   }
 
   /** A day that merged before a running split commits would get a second set of daily files. */
@@ -284,17 +311,9 @@ final class CompactionPlanner implements AutoCloseable {
                       job.plan.isUrgent() == isUrgent
                           && job.plan.operation() == TableChange.Operation.COMPACT)
               .toList();
-      long taskCount =
-          peers.stream()
-              .mapToLong(
-                  job ->
-                      Math.min(
-                          job.plan.estimateTaskCount(settings.targetFileBytes()),
-                          job.plan.getMaxRunningTaskCount(slowdownFactor)))
-              .sum();
       // A second job fills the slots while the first waits for its slowest task.
       boolean isFull =
-          taskCount >= maxTaskCount
+          countRunningTasks(peers) >= maxTaskCount
               && peers.stream().filter(job -> job.key.equals(key)).count() >= (isUrgent ? 2 : 1);
       Optional<JobPlan> plan = isFull ? Optional.empty() : planner.get();
       if (plan.isEmpty()) {
@@ -365,16 +384,37 @@ final class CompactionPlanner implements AutoCloseable {
   }
 
   private void startJob(
-      MergeCandidates.Key key, TableSchema schema, MergeCandidates files, JobPlan plan) {
+      MergeCandidates.Key key,
+      TableSchema schema,
+      MergeCandidates files,
+      JobPlan plan,
+      boolean isPaced) {
     files.acquireFiles(plan.inputs());
+    long jobStartMillis = monotonicMillis.getAsLong();
+    IntSupplier maxTaskCount =
+        () ->
+            MergePacing.read(catalog)
+                .computeMaxTaskCount(
+                    plan,
+                    // A DELETE that has reserved an input waits for the commit.
+                    isPaced && plan.inputs().stream().noneMatch(reservations::isReserved),
+                    monotonicMillis.getAsLong() - jobStartMillis);
     jobs.add(
         new RunningJob(
             key,
             files,
             plan,
+            maxTaskCount,
             jobThreads.submit(
                 new CompactionJob(
-                        catalog, store, dispatcher, settings.targetFileBytes(), key, schema, plan)
+                        catalog,
+                        store,
+                        dispatcher,
+                        settings.targetFileBytes(),
+                        key,
+                        schema,
+                        plan,
+                        maxTaskCount)
                     ::runJob)));
   }
 
@@ -385,6 +425,9 @@ final class CompactionPlanner implements AutoCloseable {
         job.result.cancel(true);
       }
       return false;
+    }
+    if (job.plan.changesLayout()) {
+      spareSpace.recordRewriteEnd();
     }
     String problem;
     try {

@@ -3,6 +3,7 @@ package io.loglake.compaction;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
 import io.loglake.format.DayPartitioner;
@@ -16,8 +17,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * Decides which files to merge next. It is a function of the files, their ages and a {@link
@@ -57,6 +60,10 @@ final class CompactionPolicy {
                   .reversed()
                   .thenComparingInt(BucketRange::start))
           .thenComparing(TIME_ORDER);
+  private static final Comparator<DayPartitioner.Node> NEWEST_NODE_FIRST =
+      Comparator.comparingLong((DayPartitioner.Node node) -> node.startDay() + node.dayCount())
+          .thenComparingLong(DayPartitioner.Node::dayCount)
+          .reversed();
   private final CompactionSettings settings;
   private final long maxRowBytes;
   private final boolean splitsDays;
@@ -115,10 +122,14 @@ final class CompactionPolicy {
   }
 
   /** {@code idleMillis} is the time since the last level-0 file arrived. */
+  boolean isIdle(long idleMillis) {
+    return idleMillis >= IDLE_DELAY_FACTOR * settings.level0Delay().toMillis();
+  }
+
   Optional<JobPlan> planFinalMerge(
       List<Candidate> candidates, long idleMillis, DailyLayout layout) {
     boolean isIdle =
-        idleMillis >= IDLE_DELAY_FACTOR * settings.level0Delay().toMillis()
+        isIdle(idleMillis)
             && candidates.stream().noneMatch(candidate -> candidate.file.level() == 0);
     Map<GroupKey, List<Candidate>> groups =
         candidates.stream()
@@ -134,7 +145,7 @@ final class CompactionPolicy {
                 .filter(candidate -> candidate.file.level() == INDEXED_LEVEL)
                 .toList());
     for (Map.Entry<GroupKey, List<Candidate>> group : groups.entrySet()) {
-      if (group.getValue().size() >= computeMergeThreshold(group.getKey().node)) {
+      if (isMergeDue(group.getKey(), group.getValue(), layout.wallMillis())) {
         return Optional.of(createFinalMerge(group.getValue()));
       }
     }
@@ -154,11 +165,23 @@ final class CompactionPolicy {
             .collect(
                 Collectors.groupingBy(
                     candidate -> findTimeNode(candidate.file),
-                    LinkedHashMap::new,
+                    () -> new TreeMap<>(NEWEST_NODE_FIRST),
                     Collectors.toList()))
             .values();
-    return findPlan(timeGroups, this::planDaySplit)
-        .or(() -> findPlan(timeGroups, group -> planDailyMerge(group, isIdle, layout)))
+    List<List<Candidate>> mixedGroups =
+        timeGroups.stream()
+            .filter(group -> needsDaySplit(Lists.transform(group, Candidate::file)))
+            .toList();
+    List<List<Candidate>> closedGroups =
+        timeGroups.stream().filter(group -> needsDailyMerge(group, isIdle, layout)).toList();
+    timeGroups.removeAll(mixedGroups);
+    timeGroups.removeAll(closedGroups);
+    // A day that merged before all its rows were split off would get a second set of daily files.
+    Optional<JobPlan> layoutChange =
+        mixedGroups.isEmpty()
+            ? findPlan(closedGroups, group -> planDailyMerge(group, layout))
+            : findPlan(mixedGroups, group -> planDaySplit(group, layout));
+    return layoutChange
         .or(() -> findPlan(timeGroups, group -> planSmallFileMerge(group, isIdle)))
         .or(() -> planSingleFileRewrite(joinedGroups));
   }
@@ -189,36 +212,41 @@ final class CompactionPolicy {
         > CompactionSettings.computeMinSplitBytes(settings.targetFileBytes());
   }
 
-  private Optional<JobPlan> planDaySplit(List<Candidate> group) {
-    return needsDaySplit(Lists.transform(group, Candidate::file))
-        ? Optional.of(
-            JobPlan.createDaySplit(
-                selectOldest(group, settings.getMaxInputCount(), settings.getMaxJobBytes())))
-        : Optional.empty();
+  /** Takes half as many bytes until {@code layout} admits the job. */
+  private Optional<JobPlan> planDaySplit(List<Candidate> group, DailyLayout layout) {
+    return LongStream.iterate(
+            settings.getMaxJobBytes(),
+            maxBytes -> maxBytes >= settings.targetFileBytes(),
+            maxBytes -> maxBytes / 2)
+        .mapToObj(
+            maxBytes ->
+                JobPlan.createDaySplit(selectOldest(group, settings.getMaxInputCount(), maxBytes)))
+        .filter(plan -> isAdmitted(plan, layout))
+        .findFirst();
+  }
+
+  private static boolean isAdmitted(JobPlan plan, DailyLayout layout) {
+    return !plan.changesLayout() || layout.admitsLayoutChange().test(plan.computeInputBytes());
   }
 
   /**
    * A day that exceeds one job is merged in several, each of files with similar bucket ranges. A
    * job may have twice the usual size, because a bucket is in 45 to 58 level-2 files a day.
    */
-  private Optional<JobPlan> planDailyMerge(
-      List<Candidate> group, boolean isIdle, DailyLayout layout) {
+  private Optional<JobPlan> planDailyMerge(List<Candidate> group, DailyLayout layout) {
+    List<DataFile> inputs =
+        selectFiles(
+            group, BUCKET_ORDER, settings.getMaxInputCount(), 2 * settings.getMaxJobBytes());
+    return Optional.of(JobPlan.createDailyMerge(inputs, layout.minPartCount()))
+        .filter(plan -> isAdmitted(plan, layout));
+  }
+
+  private boolean needsDailyMerge(List<Candidate> group, boolean isIdle, DailyLayout layout) {
     DayPartitioner.Node node = findTimeNode(group.getFirst().file);
-    boolean isDue =
-        node.dayCount() == 1
-            && node.startDay() < layout.firstOpenDay()
-            && (isIdle || isOverdue(group, settings.level1Delay()))
-            && hasMinSplitBytes(Lists.transform(group, Candidate::file));
-    return isDue
-        ? Optional.of(
-            JobPlan.createDailyMerge(
-                selectFiles(
-                    group,
-                    BUCKET_ORDER,
-                    settings.getMaxInputCount(),
-                    2 * settings.getMaxJobBytes()),
-                layout.minPartCount()))
-        : Optional.empty();
+    return node.dayCount() == 1
+        && node.startDay() < layout.firstOpenDay()
+        && (isIdle || isOverdue(group, settings.level1Delay()))
+        && hasMinSplitBytes(Lists.transform(group, Candidate::file));
   }
 
   /**
@@ -260,15 +288,20 @@ final class CompactionPolicy {
   }
 
   /**
-   * Returns the file count at which {@code node} merges. It is up to a quarter below the merge
-   * factor, so that the nodes of one depth do not all merge, and reload their caches, in the same
-   * minute.
+   * Returns whether {@code group} is full, or has waited for the phase of its node. A period is the
+   * time in which a node gets the merge factor of files. The nodes of one depth have evenly spaced
+   * phases, so they merge, and reload their caches, in turn.
    */
-  private int computeMergeThreshold(BucketRange node) {
-    int index = node.start() / node.getBucketCount();
-    // An odd stride visits every offset, and separates adjacent nodes.
-    return settings.mergeFactor()
-        - 3 * index % Integer.highestOneBit(Math.max(1, settings.mergeFactor() / 4));
+  private boolean isMergeDue(GroupKey key, List<Candidate> group, long wallMillis) {
+    long periodMillis = Math.max(1, settings.mergeFactor() * settings.level0Delay().toMillis());
+    // Reversed bits separate adjacent nodes, which share blob nodes.
+    long phaseMillis =
+        periodMillis * (Integer.reverse(key.node.start()) >>> Short.SIZE) / Buckets.BUCKET_COUNT;
+    long millisSincePhase = Math.floorMod(wallMillis - phaseMillis, periodMillis);
+    return group.size() >= settings.mergeFactor()
+        || (!key.node.equals(BucketRange.ALL)
+            && group.stream().filter(file -> file.ageMillis >= millisSincePhase).count()
+                >= Math.max(2, settings.mergeFactor() / 4));
   }
 
   private JobPlan createFinalMerge(List<Candidate> group) {

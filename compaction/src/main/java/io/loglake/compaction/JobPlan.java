@@ -1,6 +1,5 @@
 package io.loglake.compaction;
 
-import io.loglake.core.cluster.BackgroundSlowdown;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange.Operation;
@@ -72,20 +71,25 @@ record JobPlan(
 
   /** Splitting a small job by time would only make small files; level-1 files are already split. */
   boolean separatesOutliers(long targetFileBytes) {
-    return outputLevel == 1
-        && inputs.stream().mapToLong(DataFile::sizeBytes).sum() > targetFileBytes / 3;
+    return outputLevel == 1 && computeInputBytes() > targetFileBytes / 3;
   }
 
-  /**
-   * The tasks of a level-2 merge all read and write on the few nodes that also scan its buckets.
-   */
-  int getMaxRunningTaskCount(int slowdownFactor) {
-    return isUrgent() || slowdownFactor == 1
-        ? Integer.MAX_VALUE
-        : 2 * BackgroundSlowdown.MAX_FACTOR / slowdownFactor;
+  /** Returns whether this job can wait indefinitely: its inputs are already indexed. */
+  boolean changesLayout() {
+    return (splitsDays || outputLevel == CompactionPolicy.DAILY_LEVEL)
+        && inputs.stream().allMatch(file -> file.level() == CompactionPolicy.INDEXED_LEVEL);
+  }
+
+  long computeInputBytes() {
+    return inputs.stream().mapToLong(DataFile::sizeBytes).sum();
+  }
+
+  int countSpannedBuckets() {
+    return inputs.stream().mapToInt(file -> file.buckets().end()).max().orElseThrow()
+        - inputs.stream().mapToInt(file -> file.buckets().start()).min().orElseThrow();
   }
 
   long estimateTaskCount(long targetFileBytes) {
-    return Math.ceilDiv(inputs.stream().mapToLong(DataFile::sizeBytes).sum(), targetFileBytes);
+    return Math.ceilDiv(computeInputBytes(), targetFileBytes);
   }
 }

@@ -13,7 +13,9 @@ import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
+import io.loglake.core.storage.ForwardingObjectStore;
 import io.loglake.core.storage.MemoryObjectStore;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
@@ -79,6 +81,9 @@ final class CompactionHarness implements AutoCloseable {
   /** The arrival time of the rows that are committed next. */
   long arrivalMillis = NOW_MILLIS;
 
+  /** The size of all objects at which the store reports no spare bytes. */
+  long capacityBytes = Long.MAX_VALUE;
+
   volatile Consumer<MergeTask> requestListener = _ -> {};
 
   private final NodeContext context =
@@ -131,11 +136,22 @@ final class CompactionHarness implements AutoCloseable {
           requestListener.accept(Json.decode(request, MergeTask.class));
           return network.apply(address, () -> worker.handleRequest(request));
         };
+    ObjectStore limitedStore =
+        new ForwardingObjectStore(store) {
+          @Override
+          public CompletableFuture<Long> fetchSpareBytes() {
+            return CompletableFuture.completedFuture(capacityBytes - measureStoredBytes());
+          }
+        };
     CompactionPlanner planner =
         new CompactionPlanner(
-            context, settings, client, store, rpc, () -> elapsedMillis, wallMillis::get);
+            context, settings, client, limitedStore, rpc, () -> elapsedMillis, wallMillis::get);
     catalog.addChangeListener(planner::enqueueChange);
     planners.add(planner);
+  }
+
+  long measureStoredBytes() {
+    return await(store.listObjects("")).stream().mapToLong(ObjectStore.ObjectInfo::sizeBytes).sum();
   }
 
   CompactionPlanner getPlanner() {

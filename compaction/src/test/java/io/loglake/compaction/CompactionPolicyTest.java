@@ -12,11 +12,13 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.format.DayPartitioner;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +35,7 @@ class CompactionPolicyTest {
       Map.of(0, 0.02, 8008, 0.05, 20_000, 0.02, 41_111, 0.015, 60_001, 0.01);
   private final CompactionPolicy policy = new CompactionPolicy(SETTINGS);
   private final Map<DataFile, Long> creationMillisByFile = new LinkedHashMap<>();
+  private final TreeMap<Long, Long> level2RowCountByMinute = new TreeMap<>();
   private long nowMillis;
   private long createdFileCount;
   private long rewrittenRowCount;
@@ -79,6 +82,20 @@ class CompactionPolicyTest {
         rowsPerSecond, rewriteCount, closedFiles.size(), lookupFileCount);
     assertThat(rewriteCount).isLessThan(3);
     assertThat(lookupFileCount).isLessThanOrEqualTo(12);
+  }
+
+  @Test
+  void spreadsLevel2MergesOverTheirPeriod() {
+    ingestRows(1_000_000, Duration.ofMinutes(80));
+
+    // Every eighth of the second period has merges, and none has over twice its share.
+    long[] rowCounts = new long[8];
+    level2RowCountByMinute
+        .subMap(48L, 80L)
+        .forEach((minute, rowCount) -> rowCounts[(int) (minute - 48) / 4] += rowCount);
+    long meanRowCount = Arrays.stream(rowCounts).sum() / rowCounts.length;
+    assertThat(Arrays.stream(rowCounts))
+        .allSatisfy(rowCount -> assertThat(rowCount).isBetween(meanRowCount / 2, 2 * meanRowCount));
   }
 
   private void ingestRows(long rowsPerSecond, Duration duration) {
@@ -175,6 +192,9 @@ class CompactionPolicyTest {
     inputs.forEach(creationMillisByFile::remove);
     long rowCount = inputs.stream().mapToLong(DataFile::rowCount).sum();
     rewrittenRowCount += rowCount;
+    if (plan.outputLevel() == 2) {
+      level2RowCountByMinute.merge(Duration.ofMillis(nowMillis).toMinutes(), rowCount, Long::sum);
+    }
     TimeRange times =
         new TimeRange(
             inputs.stream().mapToLong(file -> file.times().minMillis()).min().orElseThrow(),

@@ -88,6 +88,40 @@ class DailyFilesTest {
   @Test
   void splitsLevel2FilesOfOlderVersions() {
     appendFiles(4, 3000, () -> drawPastTime(90));
+    copyFilesToLevel2();
+
+    assertThat(compactAndCountRewrites()).isLessThanOrEqualTo(3);
+
+    assertThat(harness.listFiles()).allMatch(this::hasOneDay);
+  }
+
+  @Test
+  void migratesWithinTheSpareSpace() {
+    appendFiles(20, 1000, () -> drawPastTime(10));
+    copyFilesToLevel2();
+    deleteReplacedFiles();
+    List<List<Object>> expectedRows = harness.readRows();
+    harness.capacityBytes = harness.measureStoredBytes() * 3 / 2;
+
+    for (int round = 0; round < 12; round++) {
+      harness.runUntilIdle();
+      // The footers of files as small as these make an output up to a third larger than its input.
+      assertThat(harness.measureStoredBytes()).isLessThan(harness.capacityBytes * 6 / 5);
+      deleteReplacedFiles();
+    }
+
+    assertThat(harness.listFiles()).allMatch(this::hasOneDay).allMatch(file -> file.level() == 3);
+    assertThat(harness.readRows()).isEqualTo(expectedRows);
+  }
+
+  private void deleteReplacedFiles() {
+    List<String> livePaths = harness.listFiles().stream().map(DataFile::path).toList();
+    await(harness.store.listObjects("")).stream()
+        .filter(object -> !livePaths.contains(object.path()))
+        .forEach(object -> await(harness.store.deleteObject(object.path())));
+  }
+
+  private void copyFilesToLevel2() {
     for (DataFile file : harness.listFiles()) {
       EncodedFile output =
           DataFileWriter.writeFile(
@@ -99,10 +133,6 @@ class DailyFilesTest {
       harness.catalog.replaceFiles(
           harness.tableId, TableChange.Operation.COMPACT, List.of(file), List.of(output.file()));
     }
-
-    assertThat(compactAndCountRewrites()).isLessThanOrEqualTo(3);
-
-    assertThat(harness.listFiles()).allMatch(this::hasOneDay);
   }
 
   @Test

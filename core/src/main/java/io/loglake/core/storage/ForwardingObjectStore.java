@@ -31,6 +31,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Long> fetchSpareBytes() {
+    return delegate.fetchSpareBytes();
+  }
+
+  @Override
   public boolean isLocal(String path) {
     return delegate.isLocal(path);
   }

@@ -40,6 +40,11 @@ public interface ObjectStore {
     return false;
   }
 
+  /** Returns the total size of further objects that would leave the store a safe margin. */
+  default CompletableFuture<Long> fetchSpareBytes() {
+    return CompletableFuture.completedFuture(Long.MAX_VALUE);
+  }
+
   /** Deletes an object. Deleting a missing object succeeds. */
   CompletableFuture<Void> deleteObject(String path);
 
