@@ -11,7 +11,9 @@ import io.loglake.cache.dictionary.DictionaryBudget;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.cache.shard.FileSet;
+import io.loglake.cache.shard.IndexSources;
 import io.loglake.cache.shard.KeySegments;
+import io.loglake.cache.shard.ReplacementBudget;
 import io.loglake.cache.shard.ShardCache;
 import io.loglake.cache.shard.ShardMaintenance;
 import io.loglake.cache.shard.ValueSegments;
@@ -80,6 +82,8 @@ public final class SegmentCache implements AutoCloseable {
   final KeySegments keySegments;
   final ValueSegments valueSegments;
   final Semaphore largeBuildPermits;
+  final ReplacementBudget replacementBudget;
+  final IndexSources indexSources;
 
   /** The rows that standby shards may still load; negative after a large segment. */
   final AtomicLong standbyRowBudget = new AtomicLong();
@@ -126,6 +130,8 @@ public final class SegmentCache implements AutoCloseable {
             diskWriter,
             node.meterRegistry());
     largeBuildPermits = new Semaphore(1 + node.coreCount() / 4);
+    replacementBudget = new ReplacementBudget(clock, node.coreCount());
+    indexSources = new IndexSources(node.heapBytes() / 100);
     standbyRowsPerHousekeeping =
         STANDBY_ROWS_PER_CORE_SECOND
             * node.coreCount()
@@ -361,6 +367,7 @@ public final class SegmentCache implements AutoCloseable {
   public long getHeapBytes() {
     return loader.getMemory().getReservedBytes()
         + dictionaryBudget.getHeapBytes()
+        + indexSources.getHeapBytes()
         + readers.getSizeBytes();
   }
 

@@ -240,6 +240,7 @@ public final class SegmentReader implements AutoCloseable {
 
     if (!hasRareColumn) {
       context.recordIndexBuild(cpuNanos);
+      table.getIndexSources().recordBuild(qualifiedKey);
       table.loader.getMissNanos().add(isRebuild ? cpuNanos : 0);
     }
     table.blocks.insertBlock(

@@ -11,8 +11,11 @@ import io.loglake.cache.segment.ClusterColumns;
 import io.loglake.cache.segment.IndexCosts;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.cache.shard.IndexSources;
 import io.loglake.cache.shard.KeySegments;
+import io.loglake.cache.shard.ReplacementBudget;
 import io.loglake.cache.shard.ShardCache;
+import io.loglake.cache.shard.UnpublishedSnapshot;
 import io.loglake.cache.shard.ValueSegments;
 import io.loglake.cache.source.FileReaders;
 import io.loglake.core.table.BucketRange;
@@ -49,6 +52,8 @@ public final class TableCache {
   final KeySegments keySegments;
   final ValueSegments valueSegments;
   private final Semaphore largeBuildPermits;
+  private final ReplacementBudget replacementBudget;
+  private final IndexSources indexSources;
   private final AtomicLong standbyRowBudget;
   private final Clock clock;
   final int segmentRows;
@@ -81,6 +86,8 @@ public final class TableCache {
     keySegments = cache.keySegments;
     valueSegments = cache.valueSegments;
     largeBuildPermits = cache.largeBuildPermits;
+    replacementBudget = cache.replacementBudget;
+    indexSources = cache.indexSources;
     standbyRowBudget = cache.standbyRowBudget;
     clock = cache.clock;
     segmentRows = cache.segmentRows;
@@ -135,6 +142,14 @@ public final class TableCache {
     return largeBuildPermits;
   }
 
+  public ReplacementBudget getReplacementBudget() {
+    return replacementBudget;
+  }
+
+  public IndexSources getIndexSources() {
+    return indexSources;
+  }
+
   public TableSnapshot getLatest() {
     return latest;
   }
@@ -157,6 +172,9 @@ public final class TableCache {
 
   /** Returns the segments of {@code shard}; see {@link ShardView#hasReplacedFiles}. */
   public ShardView getView(TableSnapshot snapshot, Shard shard) {
+    if (snapshot instanceof UnpublishedSnapshot unpublished) {
+      return unpublished.view();
+    }
     ShardCache shardCache = getShard(shard);
     shardCache.setLastQueryMillis(clock.millis());
     return shardCache.getView(snapshot, true);
@@ -343,6 +361,14 @@ public final class TableCache {
   /** Returns the recent compaction that wrote {@code file}, if any. */
   public @Nullable TableChange findCompaction(DataFile file) {
     return compactionByOutputPath.get(file.path());
+  }
+
+  /** Returns whether the input of the compaction that wrote {@code file} expires soon. */
+  public boolean isSubstitutionEnding(DataFile file) {
+    long cutoffMillis = clock.millis() - COMPACTION_HISTORY_MILLIS * 3 / 4;
+    return compactions.reversed().stream()
+        .takeWhile(compaction -> compaction.arrivalMillis < cutoffMillis)
+        .anyMatch(compaction -> compaction.change.addedFiles().contains(file));
   }
 
   void expireCompactions() {

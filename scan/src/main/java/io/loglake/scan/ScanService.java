@@ -3,6 +3,7 @@ package io.loglake.scan;
 import io.loglake.cache.CacheSettings;
 import io.loglake.cache.SegmentCache;
 import io.loglake.cache.TableCache;
+import io.loglake.cache.shard.IndexSources;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Setting;
 import io.loglake.core.storage.ObjectStore;
@@ -85,12 +86,17 @@ public class ScanService implements AutoCloseable {
       TableSnapshot snapshot, List<Shard> shards, QueryContext context, StreamingPolicy policy) {
     TableCache table = cache.getTable(snapshot);
     PathSelector selector = new PathSelector(policy);
-    return new LeasingSource(
-        table,
-        dictionaries ->
-            new ShardSource(
-                new ScanScope(table, dictionaries, snapshot, shards, List.of(), context, resources),
-                selector));
+    PlanSource source =
+        new LeasingSource(
+            table,
+            dictionaries ->
+                new ShardSource(
+                    new ScanScope(
+                        table, dictionaries, snapshot, shards, List.of(), context, resources),
+                    selector));
+    return node ->
+        ScopedValue.where(IndexSources.CURRENT_SOURCE, new RepeatableScan(this, node))
+            .call(() -> source.tryOpen(node));
   }
 
   /** Receives every commit in order. Does not block. */

@@ -2,6 +2,7 @@ package io.loglake.cache.block;
 
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -88,6 +89,16 @@ public final class BlockGroup {
   public boolean isReused(BlockKey key) {
     CacheEntry entry = entries.get(key);
     return entry != null && entry.score >= EvictionPolicy.MIN_REUSED_SCORE;
+  }
+
+  /** Passes the key and the score of each cached index that has had several recent requests. */
+  public void forEachReusedIndex(BiConsumer<BlockKey, Float> action) {
+    entries.forEach(
+        (key, entry) -> {
+          if (key instanceof BlockKey.Index && isReused(key) && contains(key)) {
+            action.accept(key, entry.score);
+          }
+        });
   }
 
   public boolean isInMemory(BlockKey key) {

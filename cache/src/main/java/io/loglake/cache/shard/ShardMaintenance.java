@@ -90,31 +90,88 @@ public final class ShardMaintenance {
     TableSnapshot snapshot = table.getLatest();
     ShardView view = shard.getView(snapshot, true);
     shard.isCompactedLoadFailing = shard.isCompactedLoadFailing && view.hasReplacedFiles();
-    if (view.hasReplacedFiles() && isSwitchDue()) {
-      List<FileSet> sets = shard.getView(snapshot, false).getFileSets();
-      Set<FileSet> warmSets = new HashSet<>(view.getFileSets());
-      try {
-        sets.stream()
-            .filter(set -> !warmSets.contains(set))
-            .forEach(
-                set ->
-                    runThrottled(
-                        set.estimatedRowCount,
-                        () -> set.segments.forEach(segment -> warmSegment(segment, OWNED_SCORE))));
-      } catch (LogLakeException failure) {
-        shard.isCompactedLoadFailing = true;
-        throw failure;
+    if (!view.hasReplacedFiles() || !isSwitchDue()) {
+      return;
+    }
+    List<FileSet> sets = shard.getView(snapshot, false).getFileSets();
+    List<FileSet> replacedSets = subtractSets(view.getFileSets(), sets);
+    // Rows that were not cached, as in most of a migrated table, need no load either.
+    List<FileSet> warmedSets =
+        subtractSets(sets, view.getFileSets()).stream()
+            .filter(set -> !findCachedSources(set, replacedSets).isEmpty())
+            .toList();
+    if (!tryAcquireBudget(warmedSets) && !isSubstitutionEnding(warmedSets)) {
+      return;
+    }
+    try {
+      for (FileSet set : warmedSets) {
+        runThrottled(
+            set.estimatedRowCount,
+            () -> {
+              set.segments.forEach(segment -> warmSegment(segment, OWNED_SCORE));
+              buildIndexesInUse(findCachedSources(set, replacedSets), set);
+            });
       }
-      shard.publishSets(sets);
-      shard.isCompactedLoadFailing = false;
-      shard.lastSwitchMillis = table.getClock().millis();
+    } catch (LogLakeException failure) {
+      shard.isCompactedLoadFailing = true;
+      throw failure;
+    }
+    shard.publishSets(sets);
+    shard.isCompactedLoadFailing = false;
+    shard.lastSwitchMillis = table.getClock().millis();
+  }
+
+  private static List<FileSet> subtractSets(List<FileSet> sets, List<FileSet> removedSets) {
+    Set<FileSet> removed = new HashSet<>(removedSets);
+    return sets.stream().filter(set -> !removed.contains(set)).toList();
+  }
+
+  /** Returns those of {@code replacedSets} that are cached and may have rows of {@code newSet}. */
+  private static List<FileSet> findCachedSources(FileSet newSet, List<FileSet> replacedSets) {
+    return replacedSets.stream()
+        .filter(
+            set ->
+                set.segments.stream()
+                    .anyMatch(
+                        segment ->
+                            segment.getBlocks().contains(Structure.RUNS)
+                                && newSet.files.stream()
+                                    .anyMatch(file -> file.times().overlaps(segment.getTimes()))))
+        .toList();
+  }
+
+  private boolean isSubstitutionEnding(List<FileSet> newSets) {
+    return newSets.stream()
+        .flatMap(set -> set.files.stream())
+        .anyMatch(table::isSubstitutionEnding);
+  }
+
+  private boolean tryAcquireBudget(List<FileSet> sets) {
+    long rowCount = countRows(sets);
+    return rowCount < SegmentLoader.SMALL_SEGMENT_ROWS
+        || table.getReplacementBudget().tryAcquireRows(rowCount);
+  }
+
+  private static long countRows(List<FileSet> sets) {
+    return sets.stream().mapToLong(set -> set.estimatedRowCount).sum();
+  }
+
+  /** Queries build the indexes of a small or fresh set, which is soon replaced again. */
+  private void buildIndexesInUse(List<FileSet> replacedSets, FileSet newSet) {
+    if (!newSet.isFresh() && newSet.estimatedRowCount >= SegmentLoader.SMALL_SEGMENT_ROWS) {
+      table.getIndexSources().buildIndexesInUse(shard, replacedSets, newSet);
     }
   }
 
   private void mergeSmallSets() {
+    // A pending switch gets the budget first, and may replace the inputs anyway.
+    boolean isSwitchPending = shard.getView(table.getLatest(), true).hasReplacedFiles();
     for (List<FileSet> inputs : planMerges(shard.listScannedSets())) {
-      runThrottled(
-          inputs.stream().mapToLong(set -> set.estimatedRowCount).sum(), () -> mergeSets(inputs));
+      if (inputs.getFirst().isFresh()
+          || countRows(inputs) < SegmentLoader.SMALL_SEGMENT_ROWS
+          || (!isSwitchPending && tryAcquireBudget(inputs))) {
+        runThrottled(countRows(inputs), () -> mergeSets(inputs));
+      }
     }
   }
 
@@ -345,6 +402,7 @@ public final class ShardMaintenance {
     } finally {
       readers.forEach(SegmentReader::close);
     }
+    buildIndexesInUse(inputs, merged);
     shard.publishSets(List.of(merged));
   }
 }

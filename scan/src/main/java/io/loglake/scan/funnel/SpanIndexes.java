@@ -3,6 +3,7 @@ package io.loglake.scan.funnel;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.shard.UnpublishedSnapshot;
 import io.loglake.scan.filter.BitmapFilter;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.BlockName;
@@ -98,7 +99,8 @@ final class SpanIndexes {
               * runCount
               / runs.getRunCount();
       BlockName missing = prefixNames.get(blocks.size());
-      if (ThreadLocalRandom.current().nextDouble() < buildProbability
+      if ((task.snapshot instanceof UnpublishedSnapshot
+              || ThreadLocalRandom.current().nextDouble() < buildProbability)
           && reader.shouldBuildIndex(missing)) {
         new Build(reader).buildBlocks(missing);
         blocks = findBlocks(reader);

@@ -1,0 +1,147 @@
+package io.loglake.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.cache.ShardView;
+import io.loglake.cache.TableCache;
+import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Shard;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.Plans.Measure;
+import io.loglake.workload.EventBatchBuilder;
+import io.loglake.workload.EventGenerator;
+import io.loglake.workload.EventSchema;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The switch from the cached input of a compaction to its output. */
+class SegmentReplacementTest {
+  private static final long START_MILLIS = 1_800_000_000_000L;
+  private static final Shard SHARD = Shard.of(BucketRange.ALL);
+
+  private final Plans plans = new Plans(EventSchema.TABLE_SCHEMA);
+  private final Expression timeBound = plans.compare("event_time", ">=", START_MILLIS + 20_000);
+  private final List<PlanNode> reports =
+      List.of(
+          Plans.aggregate(
+              plans.scan(List.of(plans.compare("channel", "=", "email"), timeBound)),
+              List.of(plans.column("page")),
+              List.of(new Measure("count", true, List.of(plans.column("user_id")), null))),
+          Plans.countLevels(
+              plans.funnel(
+                  List.of(timeBound),
+                  List.of(),
+                  60_000,
+                  List.of(
+                      plans.compare("event_type", "=", "page_view"),
+                      plans.compare("event_type", "=", "click")))));
+  private TestTable table;
+
+  @BeforeEach
+  void createTable(@TempDir Path directory) {
+    table = new TestTable(EventSchema.TABLE_SCHEMA, directory, Map.of());
+    EventBatchBuilder rows = new EventBatchBuilder(300_000);
+    new EventGenerator(1, 500, 300, true, 0)
+        .generateEvents(
+            START_MILLIS,
+            START_MILLIS + 300_000,
+            _ -> true,
+            event -> rows.appendEvent(event, 0, rows.getRowCount()));
+    table.appendRows(rows.build());
+    assertThat(table.getSnapshot().getRowCount()).isGreaterThan(SegmentLoader.SMALL_SEGMENT_ROWS);
+  }
+
+  @AfterEach
+  void closeTable() {
+    table.close();
+  }
+
+  @Test
+  void buildsTheIndexesInUseBeforeTheSwitch() {
+    runReports(30);
+    var expectedRows = runReports(1);
+
+    compactAndMaintain();
+
+    assertThat(getView().hasReplacedFiles()).isFalse();
+    long warmBytes = measureViewBytes();
+    assertThat(runReports(10)).isEqualTo(expectedRows);
+    assertThat(measureViewBytes()).isEqualTo(warmBytes);
+  }
+
+  @Test
+  void loadsNoOutputWhoseInputWasNotCached() {
+    getView();
+
+    compactAndMaintain();
+
+    assertThat(getView().hasReplacedFiles()).isFalse();
+    assertThat(table.getLoadedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30000000, 31", "1000000000, 140"})
+  void defersTheSwitchUntilTheBudgetAllowsItOrTheInputExpires(
+      long earlierRowCount, int expectedDelaySeconds) {
+    var expectedRows = runReports(3);
+    table.service.setOwnedShards(table.getSnapshot(), List.of(SHARD), List.of());
+    assertThat(getCache().getReplacementBudget().tryAcquireRows(earlierRowCount)).isTrue();
+
+    compactAndMaintain();
+    table.advanceClock(Duration.ofSeconds(expectedDelaySeconds - 10));
+    table.runMaintenance();
+    assertThat(getView().hasReplacedFiles()).isTrue();
+    assertThat(runReports(1)).isEqualTo(expectedRows);
+
+    table.advanceClock(Duration.ofSeconds(10));
+    table.runMaintenance();
+    assertThat(getView().hasReplacedFiles()).isFalse();
+    long loadedBytes = table.getLoadedBytes();
+    assertThat(runReports(1)).isEqualTo(expectedRows);
+    assertThat(table.getLoadedBytes()).isEqualTo(loadedBytes);
+  }
+
+  private void compactAndMaintain() {
+    table.compactFiles(table.getSnapshot().files());
+    table.runMaintenance();
+  }
+
+  /** Returns the results of the last round. */
+  private List<Map<List<Object>, Long>> runReports(int roundCount) {
+    return IntStream.range(0, roundCount)
+        .mapToObj(
+            _ ->
+                reports.stream()
+                    .map(plan -> table.execute(plan, table.getSnapshot(), List.of(SHARD)))
+                    .map(TestTable::countRows)
+                    .toList())
+        .toList()
+        .getLast();
+  }
+
+  private long measureViewBytes() {
+    return getView().getFileSets().stream()
+        .flatMap(set -> set.getSegments().stream())
+        .mapToLong(segment -> segment.getBlocks().getSizeBytes())
+        .sum();
+  }
+
+  private TableCache getCache() {
+    return table.service.getCache().getTable(table.getSnapshot());
+  }
+
+  private ShardView getView() {
+    return getCache().getView(table.getSnapshot(), SHARD);
+  }
+}
