@@ -24,7 +24,7 @@ public final class ReplacementBudget {
   }
 
   /** Returns false while earlier builds have exceeded the rate. */
-  synchronized boolean tryAcquireRows(long rowCount) {
+  public synchronized boolean tryAcquireRows(long rowCount) {
     long nowMillis = clock.millis();
     availableRowCount =
         Math.min(
