@@ -294,14 +294,14 @@ final class CompactionPolicy {
    */
   private boolean isMergeDue(GroupKey key, List<Candidate> group, long wallMillis) {
     long periodMillis = Math.max(1, settings.mergeFactor() * settings.level0Delay().toMillis());
-    // Reversed bits separate adjacent nodes, which share blob nodes.
+    // An odd stride visits every phase, and separates adjacent nodes, which share blob nodes.
     long phaseMillis =
-        periodMillis * (Integer.reverse(key.node.start()) >>> Short.SIZE) / Buckets.BUCKET_COUNT;
+        periodMillis * (13 * key.node.start() % Buckets.BUCKET_COUNT) / Buckets.BUCKET_COUNT;
     long millisSincePhase = Math.floorMod(wallMillis - phaseMillis, periodMillis);
     return group.size() >= settings.mergeFactor()
         || (!key.node.equals(BucketRange.ALL)
             && group.stream().filter(file -> file.ageMillis >= millisSincePhase).count()
-                >= Math.max(2, settings.mergeFactor() / 4));
+                >= Math.max(2, settings.mergeFactor() / 16));
   }
 
   private JobPlan createFinalMerge(List<Candidate> group) {

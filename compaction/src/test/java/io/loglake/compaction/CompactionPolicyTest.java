@@ -86,13 +86,13 @@ class CompactionPolicyTest {
 
   @Test
   void spreadsLevel2MergesOverTheirPeriod() {
-    ingestRows(1_000_000, Duration.ofMinutes(80));
+    ingestRows(1_000_000, Duration.ofMinutes(96));
 
-    // Every eighth of the second period has merges, and none has over twice its share.
+    // Every eighth of the third period has merges, and none has over twice its share.
     long[] rowCounts = new long[8];
     level2RowCountByMinute
-        .subMap(48L, 80L)
-        .forEach((minute, rowCount) -> rowCounts[(int) (minute - 48) / 4] += rowCount);
+        .subMap(64L, 96L)
+        .forEach((minute, rowCount) -> rowCounts[(int) (minute - 64) / 4] += rowCount);
     long meanRowCount = Arrays.stream(rowCounts).sum() / rowCounts.length;
     assertThat(Arrays.stream(rowCounts))
         .allSatisfy(rowCount -> assertThat(rowCount).isBetween(meanRowCount / 2, 2 * meanRowCount));
@@ -119,7 +119,8 @@ class CompactionPolicyTest {
   void staggersTheFinalMergesOfTheNodesOfOneDepth() {
     int width = Buckets.BUCKET_COUNT / 8;
     List<Long> rewrittenRowCounts = new ArrayList<>();
-    for (int minute = 0; minute < SETTINGS.mergeFactor(); minute++) {
+    for (int minute = 0; minute < 3 * SETTINGS.mergeFactor(); minute++) {
+      nowMillis = 60_000L * minute;
       for (int start = 0; start < Buckets.BUCKET_COUNT; start += width) {
         addFile(
             1,
@@ -131,7 +132,9 @@ class CompactionPolicyTest {
       runJobs(0);
       rewrittenRowCounts.add(rewrittenRowCount);
     }
-    assertThat(rewrittenRowCounts).filteredOn(rowCount -> rowCount > 0).hasSize(8);
+    assertThat(rewrittenRowCounts.reversed().subList(0, SETTINGS.mergeFactor()))
+        .filteredOn(rowCount -> rowCount > 0)
+        .hasSize(8);
   }
 
   @Test

@@ -114,6 +114,7 @@ class SegmentReplacementTest {
 
   private void compactAndMaintain() {
     table.compactFiles(table.getSnapshot().files());
+    assertThat(getView().hasReplacedFiles()).isTrue();
     table.runMaintenance();
   }
 
