@@ -342,7 +342,7 @@ public final class TableCache {
   }
 
   void observeSnapshot(TableSnapshot snapshot) {
-    if (snapshot.getVersion() > latest.getVersion()) {
+    if (!(snapshot instanceof UnpublishedSnapshot) && snapshot.getVersion() > latest.getVersion()) {
       synchronized (this) {
         latest = snapshot.getVersion() > latest.getVersion() ? snapshot : latest;
       }

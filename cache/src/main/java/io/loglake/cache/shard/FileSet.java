@@ -43,6 +43,9 @@ public final class FileSet {
   /** Whether new views may use this set. The shard's lock guards it. */
   boolean isPublished;
 
+  /** Whether maintenance has warmed this set for the switch to the output of a compaction. */
+  volatile boolean isReadyForSwitch;
+
   volatile long lastUseMillis;
 
   /** The indexes of each file; empty until a search has opened the files. */

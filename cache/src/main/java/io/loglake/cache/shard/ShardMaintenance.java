@@ -95,22 +95,23 @@ public final class ShardMaintenance {
     }
     List<FileSet> sets = shard.getView(snapshot, false).getFileSets();
     List<FileSet> replacedSets = subtractSets(view.getFileSets(), sets);
+    List<FileSet> newSets = subtractSets(sets, view.getFileSets());
     // Rows that were not cached, as in most of a migrated table, need no load either.
     List<FileSet> warmedSets =
-        subtractSets(sets, view.getFileSets()).stream()
-            .filter(set -> !findCachedSources(set, replacedSets).isEmpty())
+newSets.stream().filter(set -> !set.isReadyForSwitch && !findCachedSources(set, replacedSets).isEmpty())
             .toList();
-    if (!tryAcquireBudget(warmedSets) && !isSubstitutionEnding(warmedSets)) {
-      return;
-    }
     try {
       for (FileSet set : warmedSets) {
+        if (!tryAcquireBudget(List.of(set)) && !isSubstitutionEnding(newSets)) {
+          return;
+        }
         runThrottled(
             set.estimatedRowCount,
             () -> {
               set.segments.forEach(segment -> warmSegment(segment, OWNED_SCORE));
               buildIndexesInUse(findCachedSources(set, replacedSets), set);
             });
+        set.isReadyForSwitch = true;
       }
     } catch (LogLakeException failure) {
       shard.isCompactedLoadFailing = true;
