@@ -98,7 +98,8 @@ public final class ShardMaintenance {
     List<FileSet> newSets = subtractSets(sets, view.getFileSets());
     // Rows that were not cached, as in most of a migrated table, need no load either.
     List<FileSet> warmedSets =
-newSets.stream().filter(set -> !set.isReadyForSwitch && !findCachedSources(set, replacedSets).isEmpty())
+        newSets.stream()
+            .filter(set -> !set.isReadyForSwitch && !findCachedSources(set, replacedSets).isEmpty())
             .toList();
     try {
       for (FileSet set : warmedSets) {
