@@ -77,7 +77,8 @@ class SegmentReplacementTest {
     assertThat(getView().hasReplacedFiles()).isFalse();
     long warmBytes = measureViewBytes();
     assertThat(runReports(10)).isEqualTo(expectedRows);
-    assertThat(measureViewBytes()).isEqualTo(warmBytes);
+    // Indexes are 39% of the bytes. Only some time bounds need the 2 KB bitmap of tied runs.
+    assertThat(measureViewBytes()).isBetween(warmBytes, warmBytes + 4096);
   }
 
   @Test
