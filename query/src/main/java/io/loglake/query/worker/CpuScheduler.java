@@ -1,74 +1,114 @@
 package io.loglake.query.worker;
 
-import com.google.common.collect.Maps;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.PriorityQueue;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.loglake.core.CpuAccount;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs at most {@code coreCount} drivers at a time, the earliest deadline first. A driver gives up
- * its core while it waits for I/O and when an earlier deadline is queued. Thread-safe.
+ * Runs at most {@code coreCount} drivers at a time, in the order of a {@link FairQueue}. A driver
+ * gives up its core while it waits for I/O and when an earlier one is queued. Thread-safe.
  */
 final class CpuScheduler {
   private static final int MAX_IO_WAITERS_PER_CORE = 16;
-  private static final Comparator<Ticket> ORDER =
-      Comparator.comparingLong(ticket -> ticket.priority.deadlineNanos());
+
+  /** A user is minor if another has this many times its tasks. */
+  private static final int MINOR_USER_DIVISOR = 8;
 
   private final int coreCount;
   private final long maxSuspendedBytes;
   private final Executor threads;
-  private final Supplier<List<Priority.Level>> levelOrder;
-  private final Map<Priority.Level, Queues> queuesByLevel =
-      Maps.toMap(List.of(Priority.Level.values()), _ -> new Queues());
+  private final FairQueue queue;
+  private final LoadingCache<String, UserQueue> usersByName;
+  private long nextSequence;
   private int runningCount;
   private int ioWaiterCount;
+  private int permitCount;
   private long suspendedBytes;
 
   /**
    * @param maxSuspendedBytes bounds the batches that drivers hold while they have no core
-   * @param levelOrder a free core goes to the first of these levels that has a driver
    */
-  CpuScheduler(
-      int coreCount,
-      long maxSuspendedBytes,
-      Executor threads,
-      Supplier<List<Priority.Level>> levelOrder) {
+  CpuScheduler(int coreCount, long maxSuspendedBytes, Executor threads) {
     this.maxSuspendedBytes = maxSuspendedBytes;
-    this.levelOrder = levelOrder;
     this.coreCount = coreCount;
     this.threads = threads;
+    queue = new FairQueue(coreCount);
+    usersByName =
+        Caffeine.newBuilder()
+            .expireAfterAccess(Duration.ofDays(1))
+            .executor(Runnable::run)
+            .build(_ -> new UserQueue(coreCount));
+  }
+
+  UserQueue getUser(String userName) {
+    return usersByName.get(userName);
+  }
+
+  /** Counts a task before its first driver is submitted. A negative {@code count} removes tasks. */
+  synchronized void addTasks(Priority priority, int count) {
+    queue.addTasks(priority, count);
+  }
+
+  /** Charges a time slice in which a driver of {@code priority} held a core. */
+  synchronized void chargeSlice(Priority priority, long cpuNanos, long busyNanos) {
+    priority.getQueue().chargeSlice(priority, busyNanos);
+    chargeTime(priority.user(), priority.level(), cpuNanos, busyNanos);
+  }
+
+  /** Returns the account for work that other threads do for drivers of {@code priority}. */
+  CpuAccount getAccount(Priority priority) {
+    return new LevelAccount(this, priority.user(), priority.level());
+  }
+
+  /** Returns whether most of the tasks that {@code user} could wait for are those of another. */
+  synchronized boolean isMinorUser(UserQueue user) {
+    return user.getTaskCount() * MINOR_USER_DIVISOR <= queue.findMaxTaskCount();
   }
 
   /** Runs {@code driver} once a core is free. The driver must hold its core when it returns. */
   void submit(Priority priority, Runnable driver) {
-    synchronized (this) {
-      getQueues(priority.level()).newDrivers.add(new Ticket(priority, driver, true));
-    }
-    dispatch(pollTicket(0, 0));
+    addTicket(priority, Ticket.Kind.NEW, driver);
+    dispatchTickets(0);
   }
 
-  /** Frees the caller's core. I/O waiters are bounded, because each holds a thread and memory. */
-  void releaseCore(boolean waitsForIo) {
-    dispatch(pollTicket(1, waitsForIo ? 1 : 0));
+  /** Frees the caller's core. */
+  void releaseCore() {
+    dispatchTickets(1);
   }
 
   /** Blocks until the caller has a core again. */
-  void acquireCore(Priority priority, boolean waitedForIo) {
-    Semaphore granted = new Semaphore(0);
+  void acquireCore(Priority priority) {
+    awaitTicket(priority, Ticket.Kind.SUSPENDED, 0);
+  }
+
+  /**
+   * Counts a driver before it releases its core for I/O, and with a negative {@code count} before
+   * it acquires one. I/O waiters are bounded, because each holds a thread and memory.
+   */
+  synchronized void addIoWaiters(Priority priority, int count) {
+    ioWaiterCount += count;
+    priority.getQueue().addIoWaiters(count);
+  }
+
+  /** Blocks until the caller, which has a core, has a slice permit and a core. */
+  void acquirePermit(Priority priority) {
     synchronized (this) {
-      getQueues(priority.level())
-          .suspendedDrivers
-          .add(new Ticket(priority, granted::release, false));
+      if (hasFreePermit(priority) && !shouldPreempt(priority)) {
+        addPermits(priority, 1);
+        return;
+      }
     }
-    dispatch(pollTicket(0, waitedForIo ? -1 : 0));
-    granted.acquireUninterruptibly();
-    dispatch(pollTicket(0, 0));
+    awaitTicket(priority, Ticket.Kind.PERMIT, 1);
+  }
+
+  /** {@code priority} is the one with which the permit was acquired. */
+  void releasePermit(Priority priority) {
+    addPermits(priority, -1);
+    dispatchTickets(0);
   }
 
   /**
@@ -91,79 +131,98 @@ final class CpuScheduler {
   /** Ends the count of a driver that has its core again. */
   void removeSuspendedBytes(long bytes) {
     addSuspendedBytes(-bytes);
-    dispatch(pollTicket(0, 0));
+    dispatchTickets(0);
   }
 
   /** Returns whether a queued driver should replace a running one of {@code priority}. */
   synchronized boolean shouldPreempt(Priority priority) {
-    Ticket next = selectQueue().peek();
-    if (next == null) {
-      return false;
-    }
-    List<Priority.Level> order = levelOrder.get();
-    return next.priority.level() == priority.level()
-        ? next.priority.deadlineNanos() < priority.deadlineNanos()
-        : order.indexOf(next.priority.level()) < order.indexOf(priority.level());
+    return queue.hasEarlierTicket(priority, this::isRunnable);
   }
 
-  private synchronized @Nullable Ticket pollTicket(int releasedCoreCount, int addedIoWaiterCount) {
+  private synchronized void chargeTime(
+      UserQueue user, Priority.Level level, long cpuNanos, long busyNanos) {
+    queue.chargeTime(user, level, cpuNanos, busyNanos);
+  }
+
+  private synchronized void addPermits(Priority priority, int count) {
+    permitCount += count;
+    priority.getQueue().addPermits(count);
+  }
+
+  private synchronized void addTicket(Priority priority, Ticket.Kind kind, Runnable action) {
+    queue.addTicket(new Ticket(priority, nextSequence++, kind, action));
+  }
+
+  private void awaitTicket(Priority priority, Ticket.Kind kind, int releasedCoreCount) {
+    Semaphore granted = new Semaphore(0);
+    addTicket(priority, kind, granted::release);
+    dispatchTickets(releasedCoreCount);
+    granted.acquireUninterruptibly();
+  }
+
+  private boolean isRunnable(Ticket ticket) {
+    return switch (ticket.kind()) {
+      case NEW ->
+          suspendedBytes <= maxSuspendedBytes
+              && isWithinLimit(
+                  ticket.priority().getQueue().getIoWaiterCount(),
+                  ioWaiterCount,
+                  MAX_IO_WAITERS_PER_CORE * coreCount);
+      case SUSPENDED -> true;
+      case PERMIT -> hasFreePermit(ticket.priority());
+    };
+  }
+
+  /** The permit beyond the cores lets one slice fetch its pages while the others compute. */
+  private boolean hasFreePermit(Priority priority) {
+    return isWithinLimit(priority.getQueue().getPermitCount(), permitCount, coreCount + 1);
+  }
+
+  /**
+   * Holders cannot be preempted. So a queue whose {@code ownCount} is below an equal part of {@code
+   * limit} may exceed it, up to twice.
+   */
+  private boolean isWithinLimit(int ownCount, int totalCount, int limit) {
+    return totalCount < limit
+        || (totalCount < 2 * limit && ownCount * Math.max(2, queue.getActiveUserCount()) < limit);
+  }
+
+  private synchronized @Nullable Ticket pollTicket(int releasedCoreCount) {
     runningCount -= releasedCoreCount;
-    ioWaiterCount += addedIoWaiterCount;
-    Ticket ticket = runningCount < coreCount ? selectQueue().poll() : null;
+    Ticket ticket = runningCount < coreCount ? queue.pollTicket(this::isRunnable) : null;
     if (ticket != null) {
       runningCount++;
+      addPermits(ticket.priority(), ticket.kind() == Ticket.Kind.PERMIT ? 1 : 0);
     }
     return ticket;
   }
 
-  private Queues getQueues(Priority.Level level) {
-    return Objects.requireNonNull(queuesByLevel.get(level));
-  }
-
-  private PriorityQueue<Ticket> selectQueue() {
-    for (Priority.Level level : levelOrder.get()) {
-      PriorityQueue<Ticket> queue = getQueues(level).selectEarliest();
-      if (!queue.isEmpty()) {
-        return queue;
+  /** Gives each free core to a runnable ticket. */
+  private void dispatchTickets(int releasedCoreCount) {
+    for (Ticket next = pollTicket(releasedCoreCount); next != null; next = pollTicket(0)) {
+      Ticket ticket = next;
+      if (ticket.kind() == Ticket.Kind.NEW) {
+        threads.execute(() -> runDrivers(ticket));
+      } else {
+        ticket.action().run();
       }
-    }
-    return getQueues(Priority.Level.REGULAR).suspendedDrivers;
-  }
-
-  private void dispatch(@Nullable Ticket ticket) {
-    if (ticket != null && ticket.needsThread) {
-      threads.execute(() -> runDrivers(ticket));
-    } else if (ticket != null) {
-      ticket.action.run();
     }
   }
 
   /** Runs queued drivers on this thread for as long as the next ticket is a new driver. */
   private void runDrivers(Ticket first) {
     Ticket ticket = first;
-    while (ticket != null && ticket.needsThread) {
-      ticket.action.run();
-      ticket = pollTicket(1, 0);
-    }
-    dispatch(ticket);
-  }
-
-  private final class Queues {
-    private final PriorityQueue<Ticket> newDrivers = new PriorityQueue<>(ORDER);
-    private final PriorityQueue<Ticket> suspendedDrivers = new PriorityQueue<>(ORDER);
-
-    PriorityQueue<Ticket> selectEarliest() {
-      boolean canStart =
-          !newDrivers.isEmpty()
-              && ioWaiterCount < MAX_IO_WAITERS_PER_CORE * coreCount
-              && suspendedBytes <= maxSuspendedBytes;
-      return canStart
-              && (suspendedDrivers.isEmpty()
-                  || ORDER.compare(newDrivers.element(), suspendedDrivers.element()) < 0)
-          ? newDrivers
-          : suspendedDrivers;
+    while (ticket != null) {
+      ticket.action().run();
+      ticket = ticket.kind() == Ticket.Kind.NEW ? pollTicket(1) : null;
     }
   }
 
-  private record Ticket(Priority priority, Runnable action, boolean needsThread) {}
+  private record LevelAccount(CpuScheduler scheduler, UserQueue user, Priority.Level level)
+      implements CpuAccount {
+    @Override
+    public void chargeCpu(long cpuNanos) {
+      scheduler.chargeTime(user, level, cpuNanos, cpuNanos);
+    }
+  }
 }

@@ -3,18 +3,28 @@ package io.loglake.query.worker;
 /**
  * The position of a driver in a {@link CpuScheduler}.
  *
- * @param deadlineNanos orders the drivers of one {@code level}
+ * @param deadlineNanos orders the drivers of one {@code user} and {@code level}
+ * @param sizeClass grows with the CPU time that the task needs; a smaller class may pass an earlier
+ *     deadline, see {@link LevelQueue}
  */
-record Priority(Level level, long deadlineNanos) {
-  /**
-   * The queues of a scheduler, among which {@link LevelShares} divides a busy node. A task that has
-   * used its CPU budget moves to the next one.
-   */
+record Priority(UserQueue user, Level level, long deadlineNanos, int sizeClass) {
+  /** The queues between which {@link UserQueue} divides the share of a user. */
   enum Level {
-    /** The first level of sessions whose scans have been ordinary. */
+    /** The tasks of sessions whose scans have been ordinary, until they exceed their CPU budget. */
     REGULAR,
-    /** The first level of all other sessions. */
-    SHORT,
-    LONG
+    LIMITED
+  }
+
+  Priority withDeadline(long newDeadlineNanos) {
+    return new Priority(user, level, newDeadlineNanos, sizeClass);
+  }
+
+  /** Returns the priority of a step in a {@link ShardPass}, whose members keep their order. */
+  Priority withPassDeadline(long passDeadlineNanos) {
+    return new Priority(user, Level.REGULAR, passDeadlineNanos, 0);
+  }
+
+  LevelQueue getQueue() {
+    return user.getQueue(level);
   }
 }

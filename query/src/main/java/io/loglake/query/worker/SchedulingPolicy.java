@@ -8,9 +8,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Decides the order of tasks on a worker. Tasks run in the order of the deadlines of their queries.
- * Those of costly or new sessions, and those over their CPU budget, share a limited part of a busy
- * node. Lookups have cores of their own.
+ * Gives the tasks of a worker their {@link Priority}. Those of costly or new sessions, and those
+ * over their CPU budget, are limited to a part of their user's share. Lookups have cores of their
+ * own.
  */
 final class SchedulingPolicy {
   static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -51,14 +51,17 @@ final class SchedulingPolicy {
   private static final int LONG_DELAY_FACTOR = 5;
 
   /**
-   * While long tasks are older than this, the short level keeps more tasks from waiting behind
-   * them.
+   * The CPU time per core up to which regular tasks are of one size class. In a closed loop, each
+   * task that passes makes the others wait longer, so ordinary scans must keep their order.
    */
-  private static final double MAX_LONG_TASK_AGE_NANOS = 50e9;
+  private static final long REGULAR_SIZE_UNIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /**
-   * Orders a regular task that has exceeded its budget before the other tasks of the short level.
-   */
+  private static final long LIMITED_SIZE_UNIT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** The part of the mean cost of its rows that a task is assumed to need before it has run. */
+  private static final double MIN_COST_SHARE = 0.25;
+
+  /** Orders a regular task that has just exceeded its budget before the other limited tasks. */
   private static final long OUTLIER_ADVANCE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private static final double MAX_BACKLOG_NANOS = 600e9;
@@ -73,20 +76,17 @@ final class SchedulingPolicy {
   private final CpuScheduler scanScheduler;
   private final CpuScheduler lookupScheduler;
   private final int coreCount;
-  private final LevelShares shares;
   private final TaskCosts costs;
   private final StarvationDetector starvation;
   private final AtomicInteger taskCount = new AtomicInteger();
-
+  private final AtomicInteger regularScanCount = new AtomicInteger();
+  private final AtomicInteger limitedScanCount = new AtomicInteger();
   private final AtomicLong queuedRowCount = new AtomicLong();
   private volatile long lastProgressNanos;
   private volatile long warmUpEndNanos;
 
   /** Whether a task of an ordinary session has arrived outside a warm-up. */
   private volatile boolean hasServedWarm;
-
-  /** The age of the long task that ran last, and 0 once no task is limited. */
-  private volatile long longTaskAgeNanos;
 
   /** Until this time the node counts as busy with regular tasks. */
   private volatile long contentionEndNanos;
@@ -109,15 +109,8 @@ final class SchedulingPolicy {
     starvation = new StarvationDetector(coreCount, clock, processCpuClock);
     contentionEndNanos = clock.getAsLong();
     warmUpEndNanos = contentionEndNanos;
-    shares = new LevelShares(coreCount);
-    scanScheduler =
-        new CpuScheduler(coreCount, MAX_SUSPENDED_BYTES, scanThreads, shares::getLevelOrder);
-    lookupScheduler =
-        new CpuScheduler(
-            Math.max(2, coreCount),
-            MAX_SUSPENDED_BYTES,
-            lookupThreads,
-            () -> LevelShares.LONG_LAST);
+    scanScheduler = new CpuScheduler(coreCount, MAX_SUSPENDED_BYTES, scanThreads);
+    lookupScheduler = new CpuScheduler(Math.max(2, coreCount), MAX_SUSPENDED_BYTES, lookupThreads);
   }
 
   int getCoreCount() {
@@ -134,7 +127,7 @@ final class SchedulingPolicy {
   }
 
   int getLimitedTaskCount() {
-    return shares.getLimitedTaskCount();
+    return limitedScanCount.get();
   }
 
   WorkerLoad measureLoad(boolean hasCacheCapacity) {
@@ -154,21 +147,18 @@ final class SchedulingPolicy {
    * Registers a task. {@code rowCount} estimates the rows that it scans, and is 0 if it is no scan.
    */
   TaskSchedule openSchedule(
-      long deadlineNanos, long rowCount, boolean isLookup, CostHistory.CostClass costClass) {
+      String userName, long deadlineNanos, long rowCount, boolean isLookup, CostHistory.CostClass costClass) {
     taskCount.incrementAndGet();
     if (rowCount > 0 && queuedRowCount.getAndAdd(rowCount) == 0) {
       lastProgressNanos = clock.getAsLong();
     }
-    if (shares.getRegularTaskCount() > coreCount) {
+    if (regularScanCount.get() > coreCount) {
       contentionEndNanos = clock.getAsLong() + CONTENTION_NANOS;
     }
     if (!isLookup && costClass == CostHistory.CostClass.ORDINARY && !isWarmingUp()) {
       hasServedWarm = true;
     }
-    if (shares.getLimitedTaskCount() == 0) {
-      longTaskAgeNanos = 0;
-    }
-    TaskSchedule schedule = new TaskSchedule(deadlineNanos, rowCount, isLookup, costClass);
+    TaskSchedule schedule = new TaskSchedule(userName, deadlineNanos, rowCount, isLookup, costClass);
     if (costClass == CostHistory.CostClass.COSTLY) {
       schedule.leaveBacklog();
     }
@@ -199,9 +189,6 @@ final class SchedulingPolicy {
         Math.max(
             factor * costs.estimateOrdinaryNanos(rowCount),
             BUDGET_TASK_FACTOR * costs.getCpuNanosPerTask());
-    if (costClass != CostHistory.CostClass.ORDINARY) {
-      budgetNanos *= Math.pow(Math.clamp(longTaskAgeNanos / MAX_LONG_TASK_AGE_NANOS, 1, 3), 2);
-    }
     return Math.clamp((long) budgetNanos, MIN_BUDGET_NANOS, MAX_BUDGET_NANOS_PER_CORE * coreCount);
   }
 
@@ -211,13 +198,16 @@ final class SchedulingPolicy {
     private final CostHistory.CostClass costClass;
     private final long deadlineNanos;
     private final long rowCount;
+    private final long minCpuNanos;
     private volatile Priority priority;
     private boolean isInBacklog = true;
+    private boolean isLong;
+    private boolean canPass = true;
     private long levelStartCpuNanos;
     private long usedCpuNanos;
 
     private TaskSchedule(
-        long deadlineNanos, long rowCount, boolean isLookup, CostHistory.CostClass costClass) {
+        String userName, long deadlineNanos, long rowCount, boolean isLookup, CostHistory.CostClass costClass) {
       this.isLookup = isLookup;
       this.costClass = costClass;
       this.deadlineNanos = deadlineNanos;
@@ -226,9 +216,13 @@ final class SchedulingPolicy {
       boolean isRegular =
           costClass == CostHistory.CostClass.ORDINARY
               || (costClass == CostHistory.CostClass.UNKNOWN && !hasServedWarm && isWarmingUp());
+      minCpuNanos = (long) (MIN_COST_SHARE * rowCount * costs.getCpuNanosPerRow());
       priority =
-          new Priority(isRegular ? Priority.Level.REGULAR : Priority.Level.SHORT, deadlineNanos);
-      countTask(1);
+          createPriority(
+              getScheduler().getUser(userName),
+              isRegular ? Priority.Level.REGULAR : Priority.Level.LIMITED,
+              deadlineNanos);
+      countTask(priority, 1);
     }
 
     CpuScheduler getScheduler() {
@@ -265,42 +259,80 @@ final class SchedulingPolicy {
               - COSTLY_FACTOR * ordinaryNanos);
     }
 
-    /** Charges a time slice that has held a core for {@code busyNanos}. */
-    synchronized void chargeSlice(long cpuNanos, long busyNanos) {
+    /**
+     * Charges a time slice that has held a core for {@code busyNanos} at {@code slicePriority}. A
+     * task that {@code holdsScarceMemory} passes no other, so that few such tasks grow at a time.
+     */
+    synchronized void chargeSlice(
+        Priority slicePriority, long cpuNanos, long busyNanos, boolean holdsScarceMemory) {
       usedCpuNanos += cpuNanos;
+      canPass = !holdsScarceMemory;
       if (isInBacklog && rowCount > 0) {
         costs.addBusyTime(busyNanos);
       }
-      Priority.Level level = priority.level();
+      getScheduler().chargeSlice(slicePriority, cpuNanos, busyNanos);
       if (!isLookup) {
         lastProgressNanos = clock.getAsLong();
-        shares.chargeSlice(level, cpuNanos, busyNanos);
         starvation.recordSlice(busyNanos, costs.getBusyNanosPerRow());
       }
-      if (level == Priority.Level.LONG) {
-        longTaskAgeNanos = clock.getAsLong() - deadlineNanos;
+      updatePriority();
+    }
+
+    /** Charges a time slice at the task's own priority. */
+    void chargeSlice(long cpuNanos, long busyNanos) {
+      chargeSlice(priority, cpuNanos, busyNanos, false);
+    }
+
+    /** Returns whether the task has exceeded its budget in the limited level. */
+    synchronized boolean isLong() {
+      return isLong;
+    }
+
+    /**
+     * A pass waits for all of its members. So a user with few tasks stays out of the passes of one
+     * with many, and a costly task out of those of regular ones.
+     */
+    boolean canJoinPasses() {
+      return !isCostly() && !getScheduler().isMinorUser(priority.user());
+    }
+
+    private void updatePriority() {
+      Priority previous = priority;
+      boolean isRegular = previous.level() == Priority.Level.REGULAR;
+      // Among the long tasks, an outlier of an ordinary session could wait for minutes.
+      boolean isOutlier = !isRegular && costClass == CostHistory.CostClass.ORDINARY;
+      if (!isLong
+          && usedCpuNanos - levelStartCpuNanos
+              <= computeBudgetNanos(rowCount, isLookup || isOutlier, costClass)) {
+        priority = createPriority(previous.user(), previous.level(), previous.deadlineNanos());
+        return;
       }
-      // In the long level, an outlier of an ordinary session could wait for minutes.
-      boolean isOutlier =
-          level == Priority.Level.SHORT && costClass == CostHistory.CostClass.ORDINARY;
-      if (level == Priority.Level.LONG
-          || usedCpuNanos - levelStartCpuNanos
-              > computeBudgetNanos(rowCount, isLookup || isOutlier, costClass)) {
-        recordCost();
-        levelStartCpuNanos = usedCpuNanos;
-        countTask(-1);
-        priority =
-            level == Priority.Level.REGULAR
-                ? new Priority(Priority.Level.SHORT, deadlineNanos - OUTLIER_ADVANCE_NANOS)
-                : new Priority(
-                    Priority.Level.LONG,
-                    deadlineNanos + LONG_DELAY_FACTOR * Long.highestOneBit(usedCpuNanos));
-        countTask(1);
+      recordCost();
+      levelStartCpuNanos = usedCpuNanos;
+      isLong = !isRegular;
+      long delayNanos =
+          isLong ? LONG_DELAY_FACTOR * Long.highestOneBit(usedCpuNanos) : -OUTLIER_ADVANCE_NANOS;
+      priority =
+          createPriority(previous.user(), Priority.Level.LIMITED, deadlineNanos + delayNanos);
+      if (isRegular) {
+        countTask(priority, 1);
+        countTask(previous, -1);
       }
     }
 
-    private void countTask(int count) {
-      shares.addTasks(priority.level(), isLookup ? 0 : count);
+    /** Size classes are powers of two, because tasks that alternate all build the same index. */
+    private Priority createPriority(UserQueue user, Priority.Level level, long orderNanos) {
+      long unitNanos =
+          level == Priority.Level.REGULAR ? REGULAR_SIZE_UNIT_NANOS : LIMITED_SIZE_UNIT_NANOS;
+      long unitCount = Math.max(usedCpuNanos, minCpuNanos) / (unitNanos * coreCount);
+      int sizeClass = Long.SIZE - (canPass ? Long.numberOfLeadingZeros(unitCount) : 0);
+      return new Priority(user, level, orderNanos, sizeClass);
+    }
+
+    private void countTask(Priority countedPriority, int count) {
+      getScheduler().addTasks(countedPriority, count);
+      (countedPriority.level() == Priority.Level.REGULAR ? regularScanCount : limitedScanCount)
+          .addAndGet(isLookup ? 0 : count);
     }
 
     private void recordCost() {
@@ -325,7 +357,7 @@ final class SchedulingPolicy {
     @Override
     public synchronized void close() {
       taskCount.decrementAndGet();
-      countTask(-1);
+      countTask(priority, -1);
       if (costClass == CostHistory.CostClass.COSTLY && rowCount > 0) {
         // If most sessions are costly, their cost becomes the ordinary one.
         costs.updateOrdinaryCost(rowCount, usedCpuNanos);

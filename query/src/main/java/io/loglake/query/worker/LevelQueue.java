@@ -1,0 +1,125 @@
+package io.loglake.query.worker;
+
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The waiting drivers of one user and level. They run in the order of their deadlines, which
+ * minimizes the p99, except that the smallest size class goes first for a share of the time. The
+ * size below which tasks pass the queue thus follows from the workload; see
+ * journal/design/fair-shares.md. {@link CpuScheduler} guards it.
+ */
+final class LevelQueue {
+  /** The share of the level's time for drivers that pass an earlier deadline. */
+  private static final double PASSING_SHARE = 0.35;
+
+  private final Order deadlineOrder = new Order(Comparator.comparingLong(Priority::deadlineNanos));
+  private final Order sizeOrder =
+      new Order(
+          Comparator.comparingInt(Priority::sizeClass).thenComparingLong(Priority::deadlineNanos));
+  private final CpuShare passingShare;
+  private int taskCount;
+  private int ioWaiterCount;
+  private int permitCount;
+
+  LevelQueue(int coreCount) {
+    passingShare = new CpuShare(coreCount);
+  }
+
+  void addTicket(Ticket ticket) {
+    deadlineOrder.getTickets(ticket.kind()).add(ticket);
+    sizeOrder.getTickets(ticket.kind()).add(ticket);
+  }
+
+  void removeTicket(Ticket ticket) {
+    deadlineOrder.getTickets(ticket.kind()).remove(ticket);
+    sizeOrder.getTickets(ticket.kind()).remove(ticket);
+  }
+
+  /** {@code isRunnable} must be the same for all tickets of one kind in this queue. */
+  @Nullable Ticket findNextTicket(Predicate<Ticket> isRunnable) {
+    return getOrder().findFirstTicket(isRunnable);
+  }
+
+  boolean precedes(Priority first, Priority second) {
+    return getOrder().comparator.compare(first, second) < 0;
+  }
+
+  void chargeSlice(Priority priority, long busyNanos) {
+    Ticket earliest = deadlineOrder.findFirstTicket(_ -> true);
+    boolean hasPassed =
+        earliest != null
+            && earliest.priority().deadlineNanos() < priority.deadlineNanos()
+            && earliest.priority().sizeClass() > priority.sizeClass();
+    passingShare.recordCpu((long) (PASSING_SHARE * busyNanos), hasPassed ? busyNanos : 0);
+  }
+
+  /** Returns the number of open tasks, whether their drivers run, are queued or wait for I/O. */
+  int getTaskCount() {
+    return taskCount;
+  }
+
+  void addTasks(int count) {
+    taskCount += count;
+  }
+
+  int getIoWaiterCount() {
+    return ioWaiterCount;
+  }
+
+  void addIoWaiters(int count) {
+    ioWaiterCount += count;
+  }
+
+  int getPermitCount() {
+    return permitCount;
+  }
+
+  void addPermits(int count) {
+    permitCount += count;
+  }
+
+  private Order getOrder() {
+    return passingShare.hasCredit() ? sizeOrder : deadlineOrder;
+  }
+
+  private static final class Order {
+    private final Comparator<Priority> comparator;
+    private final Map<Ticket.Kind, NavigableSet<Ticket>> ticketsByKind =
+        new EnumMap<>(Ticket.Kind.class);
+
+    Order(Comparator<Priority> comparator) {
+      this.comparator = comparator;
+    }
+
+    NavigableSet<Ticket> getTickets(Ticket.Kind kind) {
+      return ticketsByKind.computeIfAbsent(kind, _ -> new TreeSet<>(this::compareTickets));
+    }
+
+    @Nullable Ticket findFirstTicket(Predicate<Ticket> isRunnable) {
+      Ticket first = null;
+      for (NavigableSet<Ticket> tickets : ticketsByKind.values()) {
+        if (!tickets.isEmpty()
+            && isRunnable.test(tickets.first())
+            && (first == null || compareTickets(tickets.first(), first) < 0)) {
+          first = tickets.first();
+        }
+      }
+      return first;
+    }
+
+    /** With equal priorities, a driver that has started goes before a new one. */
+    private int compareTickets(Ticket first, Ticket second) {
+      int order = comparator.compare(first.priority(), second.priority());
+      if (order == 0) {
+        order = second.kind().compareTo(first.kind());
+      }
+      return order != 0 ? order : Long.compare(first.sequence(), second.sequence());
+    }
+  }
+}
