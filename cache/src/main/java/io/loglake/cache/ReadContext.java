@@ -1,5 +1,6 @@
 package io.loglake.cache;
 
+import io.loglake.core.CpuAccount;
 import io.loglake.core.storage.ObjectStore;
 import java.util.concurrent.CompletableFuture;
 
@@ -12,6 +13,11 @@ public interface ReadContext {
   /** Returns whether the scan is treated like one with a rare column, whatever its columns. */
   default boolean isCostly() {
     return false;
+  }
+
+  /** Returns the account for the loads that other threads run for this reader. */
+  default CpuAccount getCpuAccount() {
+    return CpuAccount.NONE;
   }
 
   /** Waits for {@code future}; may throw if the query is canceled. */

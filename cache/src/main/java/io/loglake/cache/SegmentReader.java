@@ -454,8 +454,8 @@ public final class SegmentReader implements AutoCloseable {
               .toList();
       CompletableFuture<SegmentLoader.Result> request =
           hasRareColumn
-              ? table.loader.loadRareColumns(segment, blockKey, columns)
-              : table.loader.requestLoad(segment, blockKey, columns, context.getPriority(), 1);
+              ? table.loader.loadRareColumns(segment, blockKey, columns, context.getCpuAccount())
+              : table.loader.requestLoad(segment, blockKey, columns, context.getPriority(), context.getCpuAccount(), 1);
       missListener.accept(blockKey);
       SegmentLoader.Result result;
       try {

@@ -55,7 +55,7 @@ final class PlanRunner implements SubplanRunner, AutoCloseable {
     memory =
         service
             .getMemory()
-            .createQueryOwner(queryId, MemoryPool.Priority.LOOKUP, user.getMaxMemoryBytes());
+            .createQueryOwner(queryId, user.name(), MemoryPool.Priority.LOOKUP, user.getMaxMemoryBytes());
     batchReservation = memory.createBatchReservation();
   }
 

@@ -1,5 +1,6 @@
 package io.loglake.cache.segment;
 
+import com.google.common.collect.ComparisonChain;
 import io.loglake.cache.ReadContext;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.TableCache;
@@ -7,6 +8,7 @@ import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.shard.FileSet;
 import io.loglake.core.BackgroundThreads;
+import io.loglake.core.CpuAccount;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
@@ -29,7 +31,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds segment blocks, most urgent first. A segment has one build at a time, and each skips what
+ * Builds segment blocks, most urgent first, and then the accounts in turn. A segment has one build at a time, and each skips what
  * is cached by then, which merges concurrent misses. {@link LoadMemory} bounds their heap. There
  * are more threads than cores, so that fetching overlaps decoding. Small segments and lookups have
  * their own threads, so they never wait behind a cold scan. Thread-safe.
@@ -44,9 +46,9 @@ public final class SegmentLoader implements AutoCloseable {
   /** With the request that follows, a block still counts as requested once. */
   private static final float READ_AHEAD_SCORE = 0.9f;
 
-  private final ThreadPoolExecutor lookupLoads;
-  private final ThreadPoolExecutor smallLoads;
-  private final ThreadPoolExecutor largeLoads;
+  private final LoadQueue lookupLoads;
+  private final LoadQueue smallLoads;
+  private final LoadQueue largeLoads;
   private final AtomicLong nextSequence = new AtomicLong();
   private final Counter remoteBytes;
   private final LoadMemory memory;
@@ -64,7 +66,13 @@ public final class SegmentLoader implements AutoCloseable {
     }
   }
 
-  private record Task(ReadPriority priority, long sequence, Runnable action)
+  private record LoadQueue(ThreadPoolExecutor executor, LoadRounds rounds) {
+    LoadQueue(ThreadPoolExecutor executor) {
+      this(executor, new LoadRounds());
+    }
+  }
+
+  private record Task(ReadPriority priority, long round, long sequence, Runnable action)
       implements Runnable, Comparable<Task> {
     @Override
     public void run() {
@@ -73,18 +81,15 @@ public final class SegmentLoader implements AutoCloseable {
 
     @Override
     public int compareTo(Task other) {
-      return priority != other.priority
-          ? priority.compareTo(other.priority)
-          : Long.compare(sequence, other.sequence);
+      return ComparisonChain.start().compare(priority, other.priority).compare(round, other.round).compare(sequence, other.sequence).result();
     }
   }
 
   public SegmentLoader(NodeContext node) {
-    lookupLoads = createUrgentExecutor("cache-lookup-load-", 4 * node.coreCount() + 12);
-    smallLoads = createUrgentExecutor("cache-small-load-", 2 * node.coreCount() + 4);
-    largeLoads =
-        createExecutor(
-            BackgroundThreads.createFactory("cache-large-load-"), 2 * node.coreCount() + 1);
+    lookupLoads = new LoadQueue(createUrgentExecutor("cache-lookup-load-", 4 * node.coreCount() + 12));
+    smallLoads = new LoadQueue(createUrgentExecutor("cache-small-load-", 2 * node.coreCount() + 4));
+    largeLoads = new LoadQueue(createExecutor(
+            BackgroundThreads.createFactory("cache-large-load-"), 2 * node.coreCount() + 1));
     memory = new LoadMemory(node.heapBytes() / 4);
     node.meterRegistry()
         .gauge("loglake.cache.load.memory.bytes", memory, LoadMemory::getReservedBytes);
@@ -98,7 +103,7 @@ public final class SegmentLoader implements AutoCloseable {
 
     remoteBytes = node.meterRegistry().counter("loglake.cache.loaded.bytes");
     node.meterRegistry()
-        .gauge("loglake.cache.queued.loads", largeLoads, executor -> executor.getQueue().size());
+        .gauge("loglake.cache.queued.loads", largeLoads, queue -> queue.executor.getQueue().size());
   }
 
   public LoadMemory getMemory() {
@@ -118,12 +123,18 @@ public final class SegmentLoader implements AutoCloseable {
       List<Column> columns,
       ReadPriority priority,
       float score) {
+    return requestLoad(segment, blockKey, columns, priority, CpuAccount.NONE, score);
+  }
+
+  /** As the other overload, and charges the load to {@code account}. */
+  public CompletableFuture<Result> requestLoad(Segment segment, BlockKey blockKey, List<Column> columns, ReadPriority priority, CpuAccount account, float score) {
     boolean isReload =
         segment.blocks.wasEvicted(blockKey)
             || segment.listBlockKeys(columns).stream().anyMatch(segment.blocks::wasEvicted);
     return requestBuild(
         segment,
         priority,
+        account,
         score,
         isReload,
         builder -> builder.loadFromFiles(blockKey, addSharedColumns(segment, columns), priority));
@@ -134,14 +145,14 @@ public final class SegmentLoader implements AutoCloseable {
    * scheduler then charges the load to the scan, and bounds the share of all such loads.
    */
   public CompletableFuture<Result> loadRareColumns(
-      Segment segment, BlockKey blockKey, List<Column> columns) {
+      Segment segment, BlockKey blockKey, List<Column> columns, CpuAccount account) {
     Consumer<SegmentBuilder> action =
         builder -> builder.loadFromFiles(blockKey, columns, ReadPriority.SCAN);
     CompletableFuture<Result> result = new CompletableFuture<>();
     Runnable build =
         () -> runBuild(segment, SegmentReader.RARE_BLOCK_SCORE, action, firstLoadNanos, result);
     if (isSmall(segment) || tryRunExclusively(segment, build) != null) {
-      submitBuild(segment, ReadPriority.SCAN, nextSequence.getAndIncrement(), build);
+      submitBuild(segment, ReadPriority.SCAN, account, build);
     }
     return result;
   }
@@ -155,7 +166,7 @@ public final class SegmentLoader implements AutoCloseable {
     boolean isRare = context.isCostly() || columns.stream().anyMatch(segment.table::isRareColumn);
     if ((!isRare || isSmall(segment)) && segment.hasReadAhead.compareAndSet(false, true)) {
       var _ =
-          requestLoad(segment, blockKey, columns, context.getPriority(), READ_AHEAD_SCORE)
+          requestLoad(segment, blockKey, columns, context.getPriority(), context.getCpuAccount(), READ_AHEAD_SCORE)
               .thenAccept(
                   result -> {
                     result.releaseBlocks();
@@ -169,12 +180,13 @@ public final class SegmentLoader implements AutoCloseable {
 
   public CompletableFuture<Result> requestBuild(
       Segment segment, ReadPriority priority, float score, Consumer<SegmentBuilder> action) {
-    return requestBuild(segment, priority, score, false, action);
+    return requestBuild(segment, priority, CpuAccount.NONE, score, false, action);
   }
 
   private CompletableFuture<Result> requestBuild(
       Segment segment,
       ReadPriority priority,
+      CpuAccount account,
       float score,
       boolean isReload,
       Consumer<SegmentBuilder> action) {
@@ -184,7 +196,7 @@ public final class SegmentLoader implements AutoCloseable {
     submitBuild(
         segment,
         priority,
-        nextSequence.getAndIncrement(),
+        account,
         () -> runBuild(segment, score, action, cpuNanos, result));
     return result;
   }
@@ -221,20 +233,33 @@ public final class SegmentLoader implements AutoCloseable {
   @Override
   public void close() {
     // Queued loads still run, so that no request is left pending.
-    List.of(lookupLoads, smallLoads, largeLoads).forEach(ThreadPoolExecutor::shutdown);
+    List.of(lookupLoads, smallLoads, largeLoads).forEach(queue -> queue.executor.shutdown());
   }
 
-  private void submitBuild(Segment segment, ReadPriority priority, long sequence, Runnable build) {
-    Executor executor =
-        isLookup(segment) ? lookupLoads : isSmall(segment) ? smallLoads : largeLoads;
+  private void submitBuild(Segment segment, ReadPriority priority, CpuAccount account, Runnable build) {
+    LoadQueue queue = isLookup(segment) ? lookupLoads : isSmall(segment) ? smallLoads : largeLoads;
+    long round = queue.rounds.assignRound(account);
+    Runnable chargedBuild =
+        () -> {
+          queue.rounds.recordStart(round);
+          long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+          build.run();
+          account.chargeCpu(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+        };
+    submitTask(queue.executor, segment, new Task(priority, round, nextSequence.getAndIncrement(), chargedBuild));
+  }
+
+  /** Queues {@code task} again, at its old position, if {@code segment} has a running build. */
+  private static void submitTask(Executor executor, Segment segment, Task task) {
     executor.execute(
         new Task(
-            priority,
-            sequence,
+            task.priority,
+            task.round,
+            task.sequence,
             () -> {
-              CompletableFuture<Void> runningBuild = tryRunExclusively(segment, build);
+              CompletableFuture<Void> runningBuild = tryRunExclusively(segment, task);
               if (runningBuild != null) {
-                var _ = runningBuild.thenRun(() -> submitBuild(segment, priority, sequence, build));
+                var _ = runningBuild.thenRun(() -> submitTask(executor, segment, task));
               }
             }));
   }

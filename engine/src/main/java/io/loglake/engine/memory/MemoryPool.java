@@ -6,10 +6,11 @@ import io.loglake.core.LogLakeException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that the queries and client requests of one node share. Large owners cannot fill all of
- * it, so small ones keep running beside them. Thread-safe.
+ * it, so small ones and those of other users keep running beside them. Thread-safe.
  */
 public final class MemoryPool {
   private static final double SCARCE_POOL_SHARE = 0.65;
@@ -20,6 +21,17 @@ public final class MemoryPool {
 
   private static final long MAX_SMALL_STATEMENT_BYTES = 64 << 10;
 
+  /** The queries of a user that holds less than this share may use what other users must leave. */
+  private static final double MODEST_USER_SHARE = 0.125;
+
+  private static final double MODEST_USER_SMALL_POOL_SHARE = 0.96;
+  private static final double MODEST_USER_LARGE_POOL_SHARE = 0.92;
+
+  /** See {@link Owner#holdsScarceMemory}. */
+  private static final double SCARCE_USER_SHARE = 0.25;
+
+  private static final double SCARCE_OWNER_SHARE = 1.0 / 256;
+
   private final long queryLimitBytes;
 
   private final SpillDisk spillDisk;
@@ -29,6 +41,11 @@ public final class MemoryPool {
   private final AtomicLong statementBytes = new AtomicLong();
 
   private final Map<String, AtomicLong> bytesByQuery = new MapMaker().weakValues().makeMap();
+  private final Map<String, AtomicLong> bytesByUser = new MapMaker().weakValues().makeMap();
+
+  /** The sum of {@code bytesByUser}. */
+  private final AtomicLong allUserBytes = new AtomicLong();
+
   private volatile long capacityBytes;
 
   /**
@@ -101,26 +118,32 @@ public final class MemoryPool {
   }
 
   /** All owners with one {@code queryId} share a limit, which {@code maxBytes} can lower. */
-  public Owner createQueryOwner(String queryId, Priority priority, long maxBytes) {
+  public Owner createQueryOwner(String queryId, String userName, Priority priority, long maxBytes) {
     return new Owner(
         bytesByQuery.computeIfAbsent(queryId, _ -> new AtomicLong()),
+        bytesByUser.computeIfAbsent(userName, _ -> new AtomicLong()),
         priority,
         Math.min(maxBytes, queryLimitBytes));
   }
 
+  /** Returns an owner for a query of no SQL user. All such queries count as one user. */
+  public Owner createQueryOwner(String queryId, Priority priority, long maxBytes) {
+    return createQueryOwner(queryId, "", priority, maxBytes);
+  }
+
   /** Returns an owner for the statements and parameters of one connection. */
   public Owner createRequestOwner() {
-    return new Owner(new AtomicLong(), Priority.REQUEST, Long.MAX_VALUE);
+    return new Owner(new AtomicLong(), null, Priority.REQUEST, Long.MAX_VALUE);
   }
 
   /** Returns an owner for the named prepared statements of one connection. */
   public Owner createStatementOwner() {
-    return new Owner(new AtomicLong(), Priority.STATEMENT, Long.MAX_VALUE);
+    return new Owner(new AtomicLong(), null, Priority.STATEMENT, Long.MAX_VALUE);
   }
 
   /** Returns an owner for the unsent rows of one connection. */
   public Owner createResponseOwner() {
-    return new Owner(new AtomicLong(), Priority.RESPONSE, Long.MAX_VALUE);
+    return new Owner(new AtomicLong(), null, Priority.RESPONSE, Long.MAX_VALUE);
   }
 
   /** Returns what the largest query leaves for a row, if its batches take half of the rest. */
@@ -192,18 +215,17 @@ public final class MemoryPool {
       long neededBytes = isClosed ? 0 : HEAP_BYTES_PER_BYTE * (batchBytes + bytes);
       if (neededBytes <= heldBytes) {
         reservedBytes.addAndGet(neededBytes - heldBytes);
-        owner.batchReservedBytes.addAndGet(neededBytes - heldBytes);
+        owner.addBytes(owner.batchReservedBytes, neededBytes - heldBytes);
         heldBytes = neededBytes;
       } else if (bytes > 0) {
-        double share =
-            neededBytes <= MAX_SMALL_BYTES ? owner.priority.smallShare : owner.priority.largeShare;
+        double share = owner.selectPoolShare(neededBytes <= MAX_SMALL_BYTES, neededBytes - heldBytes);
         // A query that fills the pool by itself must not be refused, because no retry would
         // succeed.
         long maxTotalBytes = computeMaxTotalBytes(share);
         long maxBytes = (maxTotalBytes - statementBytes.get() - owner.ownedBytes.get()) / 2;
         long addedBytes = Math.max(0, Math.min(neededBytes, maxBytes) - heldBytes);
         reserveWithinLimit(addedBytes, maxTotalBytes);
-        owner.batchReservedBytes.addAndGet(addedBytes);
+        owner.addBytes(owner.batchReservedBytes, addedBytes);
         heldBytes += addedBytes;
       }
       batchBytes += bytes;
@@ -219,12 +241,17 @@ public final class MemoryPool {
   /** The reservations of one query or connection on this node. Thread-safe. */
   public final class Owner {
     private final AtomicLong ownedBytes;
+
+    /** The bytes of all queries of the user, with their batches; null for a connection. */
+    private final @Nullable AtomicLong userBytes;
+
     private final AtomicLong batchReservedBytes = new AtomicLong();
     private final Priority priority;
     private final long configuredLimitBytes;
 
-    private Owner(AtomicLong ownedBytes, Priority priority, long configuredLimitBytes) {
+    private Owner(AtomicLong ownedBytes, @Nullable AtomicLong userBytes, Priority priority, long configuredLimitBytes) {
       this.ownedBytes = ownedBytes;
+      this.userBytes = userBytes;
       this.priority = priority;
       this.configuredLimitBytes = configuredLimitBytes;
     }
@@ -239,8 +266,7 @@ public final class MemoryPool {
       if (neededBytes > limitBytes) {
         throw createLimitError(neededBytes, limitBytes);
       }
-      double share =
-          neededBytes <= priority.maxSmallBytes ? priority.smallShare : priority.largeShare;
+      double share = selectPoolShare(neededBytes <= priority.maxSmallBytes, bytes);
       long maxTotalBytes = computeMaxTotalBytes(share) + batchReservedBytes.get();
       try {
         if (priority == Priority.STATEMENT) {
@@ -253,7 +279,27 @@ public final class MemoryPool {
         long maxBytes = priority == Priority.RESPONSE ? computeMaxRowBytes() : limitBytes;
         throw neededBytes > maxBytes ? createLimitError(neededBytes, maxBytes) : overload;
       }
-      ownedBytes.addAndGet(bytes);
+      addBytes(ownedBytes, bytes);
+    }
+
+    /** Returns how far a reservation of {@code addedBytes} may fill the pool. */
+    private double selectPoolShare(boolean isSmall, long addedBytes) {
+      double share = isSmall ? priority.smallShare : priority.largeShare;
+      double modestBytes = MODEST_USER_SHARE * capacityBytes;
+      if (userBytes == null
+          || userBytes.get() + addedBytes > modestBytes
+          || allUserBytes.get() - userBytes.get() < modestBytes) {
+        return share;
+      }
+      return Math.max(share, isSmall ? MODEST_USER_SMALL_POOL_SHARE : MODEST_USER_LARGE_POOL_SHARE);
+    }
+
+    private void addBytes(AtomicLong counter, long bytes) {
+      counter.addAndGet(bytes);
+      if (userBytes != null) {
+        userBytes.addAndGet(bytes);
+        allUserBytes.addAndGet(bytes);
+      }
     }
 
     private LogLakeException createLimitError(long neededBytes, long maxBytes) {
@@ -263,7 +309,7 @@ public final class MemoryPool {
     }
 
     public void release(long bytes) {
-      ownedBytes.addAndGet(-bytes);
+      addBytes(ownedBytes, -bytes);
       reservedBytes.addAndGet(-bytes);
       if (priority == Priority.STATEMENT) {
         statementBytes.addAndGet(-bytes);
@@ -286,6 +332,13 @@ public final class MemoryPool {
     public boolean isMemoryScarce(double limitShare) {
       return ownedBytes.get() > limitShare * getLimitBytes()
           || reservedBytes.get() > computeMaxTotalBytes(SCARCE_POOL_SHARE);
+    }
+
+    /** Returns whether this owner is one of the larger of a user that holds much of the pool. */
+    public boolean holdsScarceMemory() {
+      return userBytes != null
+          && userBytes.get() > SCARCE_USER_SHARE * capacityBytes
+          && ownedBytes.get() > SCARCE_OWNER_SHARE * capacityBytes;
     }
 
     public SpillFile createSpillFile() {

@@ -2,7 +2,6 @@ package io.loglake.query.coordinator;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
@@ -27,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Admits and runs the queries of this node's clients. */
@@ -39,8 +38,8 @@ public final class Coordinator implements PlanExecutor {
 
   private final Services services;
   private final int maxQueryCount;
-  private final Semaphore scanPermits;
-  private final Semaphore lookupPermits;
+  private final QueryAdmission scanAdmission;
+  private final QueryAdmission lookupAdmission;
 
   /** What all queries of a coordinator share. */
   record Services(
@@ -94,8 +93,8 @@ public final class Coordinator implements PlanExecutor {
             new HedgeBudget(),
             new HedgeBudget());
     this.maxQueryCount = maxQueryCount;
-    scanPermits = new Semaphore(maxQueryCount, true);
-    lookupPermits = new Semaphore(maxQueryCount, true);
+    scanAdmission = new QueryAdmission(maxQueryCount);
+    lookupAdmission = new QueryAdmission(maxQueryCount);
   }
 
   /** Returns the combiner of this node, which shares this coordinator's view of the workers. */
@@ -115,7 +114,7 @@ public final class Coordinator implements PlanExecutor {
   }
 
   public int getRunningQueryCount() {
-    return 2 * maxQueryCount - scanPermits.availablePermits() - lookupPermits.availablePermits();
+    return scanAdmission.getRunningQueryCount() + lookupAdmission.getRunningQueryCount();
   }
 
   @Override
@@ -124,14 +123,15 @@ public final class Coordinator implements PlanExecutor {
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot(request.snapshotId())) {
       isLookup = Fragmenter.isLookup(request.plan(), snapshot);
     }
-    Semaphore permits = isLookup ? lookupPermits : scanPermits;
-    if (!Uninterruptibles.tryAcquireUninterruptibly(permits, ADMISSION_TIMEOUT)) {
+    QueryAdmission admission = isLookup ? lookupAdmission : scanAdmission;
+    String userName = request.userName();
+    if (!admission.requestPermit(userName).completeOnTimeout(false, ADMISSION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join()) {
       throw new LogLakeException(
           ErrorCode.OVERLOADED,
           "Too many queries are running on this node; retry later: query.max_concurrency="
               + maxQueryCount);
     }
-    return new QueryExecution(request, services, isLookup, permits::release);
+    return new QueryExecution(request, services, isLookup, () -> admission.releasePermit(userName));
   }
 
   @Override

@@ -43,6 +43,7 @@ public final class QueryAccount implements QueryContext, Spiller, AutoCloseable 
     this(
         pool.createQueryOwner(
             request.queryId(),
+            request.userName(),
             request.costClass().selectMemoryPriority(request.isLookup()),
             request.maxMemoryBytes()));
   }

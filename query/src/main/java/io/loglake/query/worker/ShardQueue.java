@@ -108,7 +108,7 @@ final class ShardQueue {
 
   /** Replaces the steps with one for each shard, in the order of their passes. */
   void joinPasses() {
-    if (detachedSteps.size() == maxRunningCount) {
+    if (detachedSteps.size() == maxRunningCount || !schedule.canJoinPasses()) {
       return;
     }
     for (Shard shard : removeSteps()) {
@@ -165,9 +165,8 @@ final class ShardQueue {
           .getScheduler()
           .submit(
               step.pass != null
-                  ? new Priority(Priority.Level.REGULAR, step.computeDeadlineNanos())
-                  : new Priority(
-                      priority.level(), Math.max(step.deadlineNanos, priority.deadlineNanos())),
+                  ? priority.withPassDeadline(step.computeDeadlineNanos())
+                  : priority.withDeadline(Math.max(step.deadlineNanos, priority.deadlineNanos())),
               () -> runFirstStep(entryId));
     }
   }

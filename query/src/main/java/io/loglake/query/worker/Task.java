@@ -131,6 +131,7 @@ final class Task implements AutoCloseable {
             resources
                 .policy()
                 .openSchedule(
+                    request.userName(),
                     queryDeadlineNanos,
                     request.rowsPerShard() * request.shards().size(),
                     request.isLookup(),

@@ -7,6 +7,7 @@ import io.loglake.cache.SegmentReader;
 import io.loglake.cache.ShardView;
 import io.loglake.cache.TableCache;
 import io.loglake.cache.shard.ValueSegments;
+import io.loglake.core.CpuAccount;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
@@ -337,6 +338,11 @@ public final class ScanTask implements ReadContext {
   @Override
   public boolean isCostly() {
     return context.isCostly();
+  }
+
+  @Override
+  public CpuAccount getCpuAccount() {
+    return context.getCpuAccount();
   }
 
   @Override
