@@ -19,7 +19,7 @@ class PeakBenchmarkTest {
 
     steps.runParts(2, "backfill --table peak --scale 0.001 --history 200s --partitions 4");
     steps.runParts(1, load + " --run first");
-    steps.runParts(1, load + " --run second --varied-clients 3 --varied-after 2s");
+    steps.runParts(1, load + " --run second --varied-clients 3 --heavy-clients 1 --varied-after 2s");
     steps.runParts(2, "oracle --run second");
     JsonNode report =
         Json.MAPPER.readTree(steps.runStep("report --run second --json --output " + output));
@@ -32,6 +32,7 @@ class PeakBenchmarkTest {
     assertThat(report.get("varied_sample_count").asInt()).isPositive();
     assertThat(report.at("/phases/normal/varied_scans/count").asInt(-1)).isZero();
     assertThat(report.at("/phases/with_varied/funnel/count").asInt()).isPositive();
+    assertThat(report.at("/heavy_scans/count").asInt()).isPositive();
     assertThat(output.resolve("scan-latency.svg")).content().startsWith("<svg");
   }
 }

@@ -7,9 +7,6 @@ import io.loglake.bench.query.WorkloadQuery;
 import io.loglake.bench.query.WorkloadQuery.QueryClass;
 import io.loglake.bench.query.WorkloadQuery.Range;
 import io.loglake.workload.analysis.AnalysisKind;
-import io.loglake.workload.analysis.AnalysisQuery;
-import io.loglake.workload.profile.TableProfile;
-import io.loglake.workload.varied.QueryScope;
 import io.loglake.workload.varied.ShapeSet;
 import java.time.Duration;
 import java.util.List;
@@ -61,11 +58,7 @@ record AnalystQueries(Dataset dataset, List<ShapeSet> variedSets) {
                   List.of(ShapeSet.TUNING), TEXT_FILTER_SHAPES::contains, week, nowMillis));
       default -> {
         AnalysisKind kind = AnalysisKind.values()[random.nextInt(AnalysisKind.values().length)];
-        QueryScope scope = new QueryScope(random.nextLong(), week.startMillis(), nowMillis, true);
-        yield createLongRequest(
-            kind.getShapeName(),
-            new WorkloadQuery.Analysis(
-                AnalysisQuery.draw(kind, TableProfile.REFERENCE.getRoles(), scope), week));
+        yield createLongRequest(kind.getShapeName(), generator.drawAnalysis(kind, week, nowMillis));
       }
     };
   }

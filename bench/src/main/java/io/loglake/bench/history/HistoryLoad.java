@@ -6,6 +6,7 @@ import io.loglake.bench.load.LoadOptions;
 import io.loglake.bench.load.LoadResult;
 import io.loglake.bench.load.LoadRun;
 import io.loglake.bench.load.Schedule;
+import io.loglake.bench.load.SqlUsers;
 import io.loglake.bench.query.Dataset;
 import io.loglake.bench.table.BenchmarkTable;
 import io.loglake.server.local.LocalCluster;

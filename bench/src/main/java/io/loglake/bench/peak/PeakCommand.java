@@ -5,7 +5,6 @@ import io.loglake.bench.common.Part;
 import io.loglake.bench.load.KillOption;
 import io.loglake.bench.load.LoadOptions;
 import io.loglake.bench.load.LoadResult;
-import io.loglake.bench.load.LoadRun;
 import io.loglake.bench.load.OracleStep;
 import io.loglake.bench.query.Dataset;
 import io.loglake.bench.table.Backfill;
@@ -78,13 +77,12 @@ public final class PeakCommand implements Callable<Integer> {
       // Returns the backfill's heap to the nodes, which share the machine.
       System.gc();
       result =
-          LoadRun.runLoad(
+          traffic.runLoad(
               benchmarkTable,
               load,
-              traffic,
               part,
               0,
-              (schedule, _) -> kill.killNodes(running.getCluster(), schedule));
+              schedule -> kill.killNodes(running.getCluster(), schedule));
     }
     report.publishReport(
         PeakReport.create(

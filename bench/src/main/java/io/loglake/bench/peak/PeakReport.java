@@ -23,6 +23,7 @@ record PeakReport(
     Latencies longScans,
     Latencies variedScans,
     Latencies variedLookups,
+    Latencies heavyScans,
     Map<String, Latencies> variedByShape,
     Phases phases,
     LoadResult.QuietTables quietTables,
@@ -46,6 +47,7 @@ record PeakReport(
                 .toList()),
         QueryTiming.summarizeClass(queries, QueryClass.VARIED_SCAN),
         QueryTiming.summarizeClass(queries, QueryClass.VARIED_LOOKUP),
+        QueryTiming.summarizeClass(queries, QueryClass.LONG_SCAN),
         QueryTiming.summarizeShapes(queries),
         Phases.create(
             first.schedule(),

@@ -4,7 +4,6 @@ import io.loglake.bench.common.Benchmarks;
 import io.loglake.bench.common.Part;
 import io.loglake.bench.load.LoadOptions;
 import io.loglake.bench.load.LoadResult;
-import io.loglake.bench.load.LoadRun;
 import io.loglake.bench.load.LoadStep;
 import io.loglake.bench.load.RunFiles;
 import io.loglake.bench.load.RunOptions;
@@ -65,7 +64,7 @@ final class PeakSteps {
       Benchmarks.requireValid(
           !table.getDataset().hasDailyCycle(),
           "Expected a --table that bench peak backfill created");
-      return LoadRun.runLoad(table, options, traffic, part, startMillis, (_, _) -> {});
+      return traffic.runLoad(table, options, part, startMillis, _ -> {});
     }
   }
 

@@ -1,20 +1,35 @@
 package io.loglake.bench.peak;
 
+import com.google.common.collect.Iterables;
 import io.loglake.bench.common.Benchmarks;
 import io.loglake.bench.common.Part;
 import io.loglake.bench.load.LoadOptions;
+import io.loglake.bench.load.LoadResult;
+import io.loglake.bench.load.LoadRun;
 import io.loglake.bench.load.QueryLoad;
 import io.loglake.bench.load.QueryRequest;
 import io.loglake.bench.load.Schedule;
+import io.loglake.bench.load.SqlUsers;
 import io.loglake.bench.load.Traffic;
+import io.loglake.bench.query.QueryGenerator;
+import io.loglake.bench.query.WorkloadQuery;
 import io.loglake.bench.query.WorkloadQuery.QueryClass;
+import io.loglake.bench.table.BenchmarkTable;
+import io.loglake.workload.analysis.AnalysisKind;
+import io.loglake.workload.varied.ShapeSet;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The closed-loop scan clients of the peak benchmark, and their flags. */
 final class PeakTraffic implements Traffic {
+  private static final Set<String> COSTLIEST_SHAPES =
+      Set.of("campaign_url_like", "campaign_url_path", "campaign_distinct_items", "campaign_top_items", "funnel_url_step", "funnel_map_step", "funnel_by_item", "funnel_per_item");
+
   @Option(
       names = "--scan-clients",
       paramLabel = "N",
@@ -30,20 +45,38 @@ final class PeakTraffic implements Traffic {
   int variedClientCount;
 
   @Option(
-      names = "--varied-after",
+      names = "--heavy-clients",
+      paramLabel = "N",
+      description =
+          "Closed-loop clients of one more user, which run the costliest varied and analysis queries. Default: ${DEFAULT-VALUE}.")
+  int heavyClientCount;
+
+  @Option(
+      names = {"--varied-after", "--heavy-after"},
       paramLabel = "T",
       description =
-          "Start the varied clients this long into the measured time, to compare the other classes with and without them. Default: with the warm-up.")
+          "Start the varied and heavy clients this long into the measured time, to compare the other classes with and without them. Default: with the warm-up.")
   @Nullable Duration variedDelay;
+
+  /** Set while the load runs. */
+  private @Nullable String heavyUserInfo;
 
   void validate(LoadOptions options) {
     Benchmarks.requireValid(
-        scanClientCount >= 0 && variedClientCount >= 0,
-        "Expected --scan-clients >= 0 and --varied-clients >= 0");
+        scanClientCount >= 0 && variedClientCount >= 0 && heavyClientCount >= 0,
+        "Expected --scan-clients >= 0, --varied-clients >= 0 and --heavy-clients >= 0");
     Benchmarks.requireValid(
         variedDelay == null
-            || (variedClientCount > 0 && variedDelay.compareTo(options.duration) < 0),
-        "Expected --varied-after below --duration, and with --varied-clients");
+            || (variedClientCount + heavyClientCount > 0 && variedDelay.compareTo(options.duration) < 0),
+        "Expected --varied-after below --duration, and with --varied-clients or --heavy-clients");
+  }
+
+  /** Part 0 runs all heavy clients, so that they have one user. */
+  LoadResult runLoad(BenchmarkTable table, LoadOptions options, Part part, long startMillis, Consumer<Schedule> scheduleListener) {
+    try (SqlUsers users = new SqlUsers(table, 0, part.index == 0 && heavyClientCount > 0 ? 1 : 0)) {
+      heavyUserInfo = Iterables.getFirst(users.listCredentials(), null);
+      return LoadRun.runLoad(table, options, this, part, startMillis, (schedule, _) -> scheduleListener.accept(schedule));
+    }
   }
 
   @Override
@@ -53,22 +86,37 @@ final class PeakTraffic implements Traffic {
       QueryClass queryClass = number % 5 % 2 == 0 ? QueryClass.CAMPAIGN : QueryClass.FUNNEL;
       load.addClosedLoop(
           number,
+          null,
           Schedule::startMillis,
           (generator, _, nowMillis) -> QueryRequest.of(generator.drawQuery(queryClass, nowMillis)));
     }
     for (int index = 0; index < part.getShare(variedClientCount); index++) {
       load.addClosedLoop(
           part.getShareStart(variedClientCount) + index,
+          null,
           Schedule::variedStartMillis,
           (generator, _, nowMillis) ->
               QueryRequest.of(generator.drawVariedQuery(options.variedSets, nowMillis)));
     }
+    for (int index = 0; heavyUserInfo != null && index < heavyClientCount; index++) {
+      load.addClosedLoop(index, heavyUserInfo, Schedule::variedStartMillis, (generator, _, nowMillis) -> drawHeavyQuery(generator, nowMillis));
+    }
     return part.getShare(scanClientCount);
+  }
+
+  private static QueryRequest drawHeavyQuery(QueryGenerator generator, long nowMillis) {
+    WorkloadQuery.Range range = generator.drawRange(nowMillis);
+    AnalysisKind[] kinds = AnalysisKind.values();
+    WorkloadQuery query =
+        generator.getRandom().nextBoolean()
+            ? generator.drawVariedScan(List.of(ShapeSet.TUNING), COSTLIEST_SHAPES::contains, range, nowMillis)
+            : generator.drawAnalysis(kinds[generator.getRandom().nextInt(kinds.length)], range, nowMillis);
+    return new QueryRequest(QueryClass.LONG_SCAN, "", _ -> query);
   }
 
   @Override
   public Schedule extendSchedule(Schedule schedule) {
-    return variedClientCount == 0
+    return variedClientCount + heavyClientCount == 0
         ? schedule
         : schedule.withVariedStart(
             variedDelay == null

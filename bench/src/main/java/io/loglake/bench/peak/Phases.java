@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 /**
  * The figures of the parts of a run that the workload compares with each other.
  *
- * @param normal the measured time before varied clients start or a node goes down
- * @param withVaried the measured time with varied clients, before any outage
+ * @param normal the measured time before varied or heavy clients start or a node goes down
+ * @param withVaried the measured time with varied or heavy clients, before any outage
  * @param outage from the loss of the first node until a minute after the return of the last
  * @param worstMinuteScansPerSecond the least throughput in any 60 s of the outage
  * @param firstScansSeconds from the start of the load until a funnel and a campaign have finished
@@ -169,7 +169,7 @@ record Phases(
             "Lookup p50 / p99",
             "Varied p50 / p99");
     addRow(table, "normal", normal);
-    addRow(table, "with varied clients", withVaried);
+    addRow(table, "with varied or heavy clients", withVaried);
     addRow(table, "outage", outage);
     minutes.forEach(minute -> addRow(table, "minute " + (minute.startSeconds() / 60 + 1), minute));
     return table;

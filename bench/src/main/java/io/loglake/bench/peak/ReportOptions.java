@@ -40,6 +40,7 @@ final class ReportOptions {
             + report.phases().formatTable()
             + "\n"
             + formatVariedShapes(report)
+            + (report.heavyScans().count() == 0 ? "" : "- The heavy user's scans, p50 / p99 / max: " + report.heavyScans() + "\n")
             + "- Ranges over half the starting rows, p50 / p99 / max: %s\n- Mean latency: funnel %s, campaign %s\n"
                 .formatted(
                     report.longScans(),
@@ -101,7 +102,7 @@ final class ReportOptions {
         Target.ofRatio(report.scanP99Seconds() / noSkewP99, 1.5, 1.2));
     table.addRow(
         "Funnel / campaign / lookup p99 with varied clients over without",
-        true,
+        report.variedScans().count() > 0,
         Target.ofRatio(varied.funnel().p99() / normal.funnel().p99(), 1.5, 1.25),
         Target.ofRatio(varied.campaign().p99() / normal.campaign().p99(), 1.5, 1.25),
         Target.ofRatio(varied.lookup().p99() / normal.lookup().p99(), 1.5, 1.25));
@@ -110,6 +111,12 @@ final class ReportOptions {
         true,
         Target.ofSeconds(report.variedScans().p50(), 8, 4),
         Target.ofSeconds(report.variedScans().p99(), 60, 20));
+    table.addRow(
+        "Funnel / campaign / lookup p99 with a heavy user over without",
+        report.heavyScans().count() > 0,
+        Target.ofRatio(varied.funnel().p99() / normal.funnel().p99(), 1.5, 1.2),
+        Target.ofRatio(varied.campaign().p99() / normal.campaign().p99(), 1.5, 1.2),
+        Target.ofRatio(varied.lookup().p99() / normal.lookup().p99(), 1.5, 1.2));
     table.addRow(
         "Outage over normal: scan p99 / scans of the worst minute",
         true,

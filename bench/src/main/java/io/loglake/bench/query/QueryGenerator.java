@@ -10,6 +10,8 @@ import io.loglake.bench.query.WorkloadQuery.Range;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventSchema;
 import io.loglake.workload.Session;
+import io.loglake.workload.analysis.AnalysisKind;
+import io.loglake.workload.analysis.AnalysisQuery;
 import io.loglake.workload.profile.TableProfile;
 import io.loglake.workload.varied.ShapeSet;
 import io.loglake.workload.varied.VariedShape;
@@ -111,6 +113,11 @@ public final class QueryGenerator {
         dataset.generator(), set, shapes.indexOf(shape), random.nextLong(), range, nowMillis);
   }
 
+  public WorkloadQuery drawAnalysis(AnalysisKind kind, Range range, long nowMillis) {
+    QueryScope scope = new QueryScope(random.nextLong(), range.startMillis(), Math.min(range.endMillis(), nowMillis), range.endMillis() == Range.OPEN);
+    return new WorkloadQuery.Analysis(AnalysisQuery.draw(kind, TableProfile.REFERENCE.getRoles(), scope), range);
+  }
+
   public RandomGenerator getRandom() {
     return random;
   }
@@ -148,7 +155,8 @@ public final class QueryGenerator {
         random.nextInt(4) == 0 ? drawElement(FUNNEL_GROUPS) : null);
   }
 
-  private Range drawRange(long nowMillis) {
+  /** Draws the range of a reference scan. */
+  public Range drawRange(long nowMillis) {
     return drawRange(dataset.historyMillis(), RANGE_RATIO, nowMillis);
   }
 

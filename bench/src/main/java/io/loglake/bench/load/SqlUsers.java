@@ -1,4 +1,4 @@
-package io.loglake.bench.history;
+package io.loglake.bench.load;
 
 import io.loglake.bench.common.Benchmarks;
 import io.loglake.bench.common.NodeAddresses;
@@ -14,12 +14,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The read-only SQL users of one part, which exist until it is closed. */
-final class SqlUsers implements AutoCloseable {
+public final class SqlUsers implements AutoCloseable {
   private final ClusterConnection cluster;
   private final List<String> names;
   private final String password = UUID.randomUUID().toString();
 
-  SqlUsers(BenchmarkTable table, int firstNumber, int count) {
+  public SqlUsers(BenchmarkTable table, int firstNumber, int count) {
     cluster = table.getCluster();
     names =
         IntStream.range(firstNumber, firstNumber + count)
@@ -38,12 +38,15 @@ final class SqlUsers implements AutoCloseable {
   }
 
   /** Returns {@code user:password} of each user. */
-  List<String> listCredentials() {
+  public List<String> listCredentials() {
     return names.stream().map(name -> name + ":" + password).toList();
   }
 
   /** Uses one transaction, because each waits for a catalog backup. */
   private void executeForAll(String format) throws SQLException {
+    if (names.isEmpty()) {
+      return;
+    }
     List<String> urls =
         NodeAddresses.listSqlUrls(cluster).stream().map(url -> url + "&socketTimeout=60").toList();
     try (SqlClient client = new SqlClient(urls, 0, null, _ -> true)) {
