@@ -2,7 +2,9 @@ package io.loglake.query.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -10,39 +12,105 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CpuSchedulerTest {
+  private final List<String> events = new CopyOnWriteArrayList<>();
+
   @Test
   void runsTheEarliestDeadlineFirstWhileADriverWaitsForIo() throws InterruptedException {
-    List<String> events = new CopyOnWriteArrayList<>();
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      CpuScheduler scheduler =
-          new CpuScheduler(1, 0, threads, () -> List.of(Priority.Level.values()));
+      CpuScheduler scheduler = new CpuScheduler(1, 0, threads);
+      Priority priority = addTask(scheduler, "user");
       Semaphore isQueued = new Semaphore(0);
       Semaphore isIoDone = new Semaphore(0);
       CountDownLatch isFinished = new CountDownLatch(1);
       scheduler.submit(
-          new Priority(Priority.Level.REGULAR, 0),
+          priority,
           () -> {
             isQueued.acquireUninterruptibly();
             events.add("before I/O");
-            scheduler.releaseCore(true);
+            scheduler.releaseCore();
             isIoDone.acquireUninterruptibly();
-            scheduler.acquireCore(new Priority(Priority.Level.REGULAR, 0), true);
+            scheduler.acquireCore(priority);
             events.add("after I/O");
             isFinished.countDown();
           });
       scheduler.submit(
-          new Priority(Priority.Level.REGULAR, 20),
+          priority.withDeadline(20),
           () -> {
             isIoDone.release();
             events.add("late");
           });
-      scheduler.submit(new Priority(Priority.Level.REGULAR, 10), () -> events.add("early"));
+      scheduler.submit(priority.withDeadline(10), () -> events.add("early"));
       isQueued.release();
-
       assertThat(isFinished.await(30, TimeUnit.SECONDS)).isTrue();
     }
+
     assertThat(events).containsExactly("before I/O", "early", "late", "after I/O");
+  }
+
+  @Test
+  void startsTheDriversOfOtherUsersWhileOneHasAllIoWaiters() {
+    CpuScheduler scheduler = new CpuScheduler(1, 0, Runnable::run);
+    Priority batch = addTask(scheduler, "batch");
+    scheduler.addIoWaiters(batch, 16);
+
+    scheduler.submit(batch, () -> events.add("batch"));
+    scheduler.submit(addTask(scheduler, "analyst"), () -> events.add("analyst"));
+
+    assertThat(events).containsExactly("analyst");
+  }
+
+  @Test
+  void delaysAUserByTheCpuTimeOfItsLoads() {
+    Queue<Runnable> threads = new ArrayDeque<>();
+    CpuScheduler scheduler = new CpuScheduler(1, 0, threads::add);
+    Priority batch = addTask(scheduler, "batch");
+    scheduler.submit(batch, () -> scheduler.getAccount(batch).chargeCpu(1_000_000_000));
+    scheduler.submit(batch, () -> events.add("batch"));
+    scheduler.submit(addTask(scheduler, "analyst"), () -> events.add("analyst"));
+
+    threads.remove().run();
+
+    assertThat(events).containsExactly("analyst", "batch");
+  }
+
+  @Test
+  void boundsThePermitsOfAUserAndStillGrantsOneToAnother() throws InterruptedException {
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      CpuScheduler scheduler = new CpuScheduler(1, 0, threads);
+      Priority batch = addTask(scheduler, "batch");
+      CountDownLatch isFinished = new CountDownLatch(1);
+      Runnable analystDriver =
+          () -> {
+            Priority analyst = addTask(scheduler, "analyst");
+            scheduler.acquirePermit(analyst);
+            events.add("analyst");
+            scheduler.releasePermit(analyst);
+            scheduler.releasePermit(batch);
+          };
+
+      scheduler.submit(
+          batch,
+          () -> {
+            scheduler.submit(addTask(scheduler, "analyst"), analystDriver);
+            for (int index = 0; index < 3; index++) {
+              scheduler.acquirePermit(batch);
+              events.add("batch");
+            }
+            isFinished.countDown();
+          });
+      isFinished.await();
+    }
+
+    assertThat(events).containsExactly("batch", "batch", "analyst", "batch");
+  }
+
+  private static Priority addTask(CpuScheduler scheduler, String userName) {
+    Priority priority = new Priority(scheduler.getUser(userName), Priority.Level.REGULAR, 0, 0);
+    scheduler.addTasks(priority, 1);
+    return priority;
   }
 }

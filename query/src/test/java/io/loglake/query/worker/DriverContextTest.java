@@ -28,7 +28,7 @@ class DriverContextTest {
           new SchedulingPolicy(1, threads, threads, () -> false, System::nanoTime, () -> 0);
       for (int index = 0; index < DRIVER_COUNT; index++) {
         SchedulingPolicy.TaskSchedule schedule =
-            policy.openSchedule(System.nanoTime(), 0, false, CostHistory.CostClass.UNKNOWN);
+            policy.openSchedule("user", System.nanoTime(), 0, false, CostHistory.CostClass.UNKNOWN);
         DriverContext context =
             new DriverContext(new QueryAccount(new MemoryPool(0, 0)), schedule, 0);
         schedule.getScheduler().submit(schedule.getPriority(), () -> runDriver(context));

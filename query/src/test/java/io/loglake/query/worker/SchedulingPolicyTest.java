@@ -2,41 +2,84 @@ package io.loglake.query.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.math.Quantiles;
+import io.loglake.query.worker.SchedulingSimulation.Clients;
+import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
-import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
-import java.util.function.DoubleSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Closed-loop clients on one core in simulated time, with the real policy and scheduler. */
 class SchedulingPolicyTest {
-  /** The cost of the mean scan at 150 scans a second. */
-  private static final double MEAN_COST_NANOS = 1e9 / 150;
-
-  /** The mean of row counts that are log-uniform from 1,000 to 200,000. */
-  private static final double MEAN_ROW_COUNT = 199_000 / Math.log(200);
+  private static final double PEAK_P99_SECONDS = simulatePeak();
 
   @ParameterizedTest
   @ValueSource(ints = {10, 30, 100})
   void limitsTheDelayThatExpensiveScansCause(int maxCostFactor) {
-    Simulation alone = new Simulation(0, maxCostFactor);
-    Simulation mixed = new Simulation(30, maxCostFactor);
+    SchedulingSimulation mixed = new SchedulingSimulation();
+    Clients regular = mixed.addPeakClients(_ -> "user");
+    Clients expensive = mixed.addClients("user", 30, () -> mixed.drawLogUniform(3, maxCostFactor));
+    mixed.runClients();
 
-    assertThat(computePercentile(alone.regularSeconds, 99)).isLessThan(2.8);
-    assertThat(computePercentile(mixed.regularSeconds, 99))
-        .isLessThan(1.5 * computePercentile(alone.regularSeconds, 99));
-    assertThat(computePercentile(mixed.expensiveSeconds, 50)).isLessThan(8);
-    assertThat(computePercentile(mixed.expensiveSeconds, 99)).isLessThan(60);
+    assertThat(PEAK_P99_SECONDS).isLessThan(2.8);
+    assertThat(regular.computePercentile(99)).isLessThan(1.5 * PEAK_P99_SECONDS);
+    assertThat(expensive.computePercentile(50)).isLessThan(8);
+    assertThat(expensive.computePercentile(99)).isLessThan(60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100, 500})
+  void limitsTheDelayThatAHeavyUserCausesWhateverItsConnections(int connectionCount) {
+    SchedulingSimulation simulation = new SchedulingSimulation();
+    Clients regular = simulation.addPeakClients(_ -> "user");
+    Clients heavy = simulation.addClients("batch", connectionCount, () -> simulation.drawLogUniform(10, 100));
+    simulation.runClients();
+
+    assertThat(regular.computePercentile(99)).isLessThan(1.25 * PEAK_P99_SECONDS);
+    assertThat(heavy.getCpuShare()).isBetween(0.15, 0.2);
+  }
+
+  @Test
+  void givesEqualSharesToOrdinaryUsersWhateverTheirConnections() {
+    SchedulingSimulation simulation = new SchedulingSimulation();
+    simulation.addClients("many", 300, () -> 1);
+    Clients few = simulation.addClients("few", 2, () -> 1);
+    simulation.runClients();
+
+    assertThat(few.getCpuShare()).isBetween(0.49, 0.51);
+  }
+
+  @Test
+  void keepsTheTailOfArrivalOrderIfEachClientHasItsOwnUser() {
+    SchedulingSimulation simulation = new SchedulingSimulation();
+    Clients clients = simulation.addPeakClients(index -> "user" + index);
+    simulation.runClients();
+
+    assertThat(clients.computePercentile(99)).isLessThan(1.05 * PEAK_P99_SECONDS);
+  }
+
+  /** Most scans are heavy, so their cost is the ordinary one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"batch", "analyst"})
+  void letsShortScansPassHeavyOnesOfAnyUser(String userName) {
+    SchedulingSimulation simulation = new SchedulingSimulation();
+    Clients heavy = simulation.addClients("batch", 50, () -> 150);
+    Clients reports = simulation.addOpenLoop(userName, Duration.ofSeconds(5), () -> 0.5);
+    simulation.runClients();
+
+    assertThat(heavy.computePercentile(99)).isGreaterThan(50);
+    assertThat(reports.computePercentile(99)).isLessThan(1);
+  }
+
+  private static double simulatePeak() {
+    SchedulingSimulation simulation = new SchedulingSimulation();
+    Clients clients = simulation.addPeakClients(_ -> "user");
+    simulation.runClients();
+    return clients.computePercentile(99);
   }
 
   /** Their first scans load columns, in steps that cannot be preempted. */
@@ -51,7 +94,7 @@ class SchedulingPolicyTest {
       boolean isNew = index < 30;
       long costNanos = TimeUnit.MILLISECONDS.toNanos(isNew ? 400 : 10);
       SchedulingPolicy.TaskSchedule schedule =
-          policy.openSchedule(
+          policy.openSchedule("user", 
               index,
               1000,
               false,
@@ -81,18 +124,16 @@ class SchedulingPolicyTest {
   @ValueSource(doubles = {0.05, 0.25, 0.5})
   void delaysNoLargeClassOfSessions(double buildingShare) {
     double meanFactor = 0.6 + 0.4 * (6 + 9 * buildingShare);
-    Simulation simulation =
-        new Simulation(
-            0,
-            3,
-            (isFunnel, random) ->
+    SchedulingSimulation simulation = new SchedulingSimulation();
+    Clients clients = simulation.addPeakClients(_ -> "user", (isFunnel, random) ->
                 (!isFunnel
                         ? 1
                         : random.nextDouble() < buildingShare ? random.nextDouble(10, 20) : 6)
                     * random.nextDouble(0.4, 1.6)
                     / meanFactor);
+    simulation.runClients();
 
-    assertThat(computePercentile(simulation.regularSeconds, 100)).isLessThan(4);
+    assertThat(clients.computePercentile(100)).isLessThan(4);
   }
 
   @Test
@@ -108,11 +149,11 @@ class SchedulingPolicyTest {
                     seconds -> {
                       nowNanos.set(TimeUnit.SECONDS.toNanos(seconds));
                       return policy
-                          .openSchedule(0, 10, false, CostHistory.CostClass.UNKNOWN)
+                          .openSchedule("user", 0, 10, false, CostHistory.CostClass.UNKNOWN)
                           .getPriority()
                           .level();
                     }))
-        .containsExactly(Priority.Level.REGULAR, Priority.Level.REGULAR, Priority.Level.SHORT);
+        .containsExactly(Priority.Level.REGULAR, Priority.Level.REGULAR, Priority.Level.LIMITED);
   }
 
   @Test
@@ -121,10 +162,10 @@ class SchedulingPolicyTest {
         new SchedulingPolicy(1, Runnable::run, Runnable::run, () -> false, () -> 0, () -> 0);
     Priority costly =
         policy
-            .openSchedule(-TimeUnit.MINUTES.toNanos(1), 10, false, CostHistory.CostClass.COSTLY)
+            .openSchedule("user", -TimeUnit.MINUTES.toNanos(1), 10, false, CostHistory.CostClass.COSTLY)
             .getPriority();
     SchedulingPolicy.TaskSchedule outlier =
-        policy.openSchedule(0, 10, false, CostHistory.CostClass.ORDINARY);
+        policy.openSchedule("user", 0, 10, false, CostHistory.CostClass.ORDINARY);
 
     outlier.chargeSlice(TimeUnit.SECONDS.toNanos(1), TimeUnit.SECONDS.toNanos(1));
 
@@ -137,12 +178,12 @@ class SchedulingPolicyTest {
     AtomicBoolean isLoading = new AtomicBoolean();
     SchedulingPolicy policy =
         new SchedulingPolicy(1, Runnable::run, Runnable::run, isLoading::get, () -> 0, () -> 0);
-    policy.openSchedule(0, 10, false, CostHistory.CostClass.ORDINARY).close();
+    policy.openSchedule("user", 0, 10, false, CostHistory.CostClass.ORDINARY).close();
     isLoading.set(true);
 
     assertThat(
-            policy.openSchedule(0, 10, false, CostHistory.CostClass.UNKNOWN).getPriority().level())
-        .isEqualTo(Priority.Level.SHORT);
+            policy.openSchedule("user", 0, 10, false, CostHistory.CostClass.UNKNOWN).getPriority().level())
+        .isEqualTo(Priority.Level.LIMITED);
   }
 
   @Test
@@ -151,12 +192,12 @@ class SchedulingPolicyTest {
     SchedulingPolicy policy =
         new SchedulingPolicy(2, Runnable::run, Runnable::run, () -> false, nowNanos::get, () -> 0);
     try (SchedulingPolicy.TaskSchedule finished =
-        policy.openSchedule(0, 10, false, CostHistory.CostClass.ORDINARY)) {
+        policy.openSchedule("user", 0, 10, false, CostHistory.CostClass.ORDINARY)) {
       finished.chargeSlice(1000, 2000);
     }
     SchedulingPolicy.TaskSchedule queued =
-        policy.openSchedule(0, 30, false, CostHistory.CostClass.ORDINARY);
-    policy.openSchedule(0, 50, false, CostHistory.CostClass.ORDINARY).leaveBacklog();
+        policy.openSchedule("user", 0, 30, false, CostHistory.CostClass.ORDINARY);
+    policy.openSchedule("user", 0, 50, false, CostHistory.CostClass.ORDINARY).leaveBacklog();
     assertThat(policy.measureLoad(true).backlogNanos()).isEqualTo(3000);
 
     nowNanos.set(TimeUnit.SECONDS.toNanos(11));
@@ -165,82 +206,4 @@ class SchedulingPolicyTest {
     assertThat(policy.measureLoad(true).isStalled()).isFalse();
   }
 
-  private static double computePercentile(List<Double> values, int percentile) {
-    return Quantiles.percentiles().index(percentile).compute(values);
-  }
-
-  private static final class Simulation {
-    private final List<Double> regularSeconds = new ArrayList<>();
-    private final List<Double> expensiveSeconds = new ArrayList<>();
-    private final SplittableRandom random = new SplittableRandom(1);
-    private final Queue<Runnable> threads = new ArrayDeque<>();
-    private long nowNanos;
-    private final SchedulingPolicy policy =
-        new SchedulingPolicy(1, threads::add, threads::add, () -> false, () -> nowNanos, () -> 0);
-
-    Simulation(int expensiveClientCount, int maxCostFactor) {
-      this(
-          expensiveClientCount,
-          maxCostFactor,
-          (isFunnel, random) -> (isFunnel ? 1.55 : 0.63) * random.nextDouble(0.4, 1.6));
-    }
-
-    Simulation(
-        int expensiveClientCount,
-        int maxCostFactor,
-        BiFunction<Boolean, SplittableRandom, Double> regularCostFactor) {
-      for (int index = 0; index < 300; index++) {
-        boolean isFunnel = index % 5 < 2;
-        startScan(
-            new CostHistory(), () -> regularCostFactor.apply(isFunnel, random), regularSeconds);
-      }
-      for (int index = 0; index < expensiveClientCount; index++) {
-        startScan(new CostHistory(), () -> drawLogUniform(3, maxCostFactor), expensiveSeconds);
-      }
-      threads.remove().run();
-    }
-
-    private double drawLogUniform(double minimum, double maximum) {
-      return minimum * Math.pow(maximum / minimum, random.nextDouble());
-    }
-
-    private void startScan(
-        CostHistory session, DoubleSupplier costFactor, List<Double> latencySeconds) {
-      long startNanos = nowNanos;
-      long rowCount = (long) drawLogUniform(1000, 200_000);
-      SchedulingPolicy.TaskSchedule schedule =
-          policy.openSchedule(startNanos, rowCount, false, session.getCostClass());
-      submitSlice(
-          schedule,
-          (long) (MEAN_COST_NANOS * costFactor.getAsDouble() * rowCount / MEAN_ROW_COUNT),
-          () -> {
-            session.recordScan(schedule.computeExcessNanos());
-            if (startNanos > TimeUnit.MINUTES.toNanos(2)) {
-              latencySeconds.add((nowNanos - startNanos) / 1e9);
-            }
-            if (nowNanos < TimeUnit.MINUTES.toNanos(32)) {
-              startScan(session, costFactor, latencySeconds);
-            }
-          });
-    }
-
-    private void submitSlice(
-        SchedulingPolicy.TaskSchedule schedule, long remainingNanos, Runnable onFinish) {
-      schedule
-          .getScheduler()
-          .submit(
-              schedule.getPriority(),
-              () -> {
-                long sliceNanos = Math.min(remainingNanos, SchedulingPolicy.TIME_SLICE_NANOS);
-                nowNanos += sliceNanos;
-                schedule.chargeSlice(sliceNanos, sliceNanos);
-                if (sliceNanos < remainingNanos) {
-                  submitSlice(schedule, remainingNanos - sliceNanos, onFinish);
-                } else {
-                  schedule.close();
-                  onFinish.run();
-                }
-              });
-    }
-  }
 }

@@ -188,7 +188,7 @@ class SharedScansTest {
   private ShardQueue createIdleQueue() {
     return new ShardQueue(
         sharedScans,
-        policy.openSchedule(0, 0, false, CostHistory.CostClass.ORDINARY),
+        policy.openSchedule("user", 0, 0, false, CostHistory.CostClass.ORDINARY),
         1,
         List.of(),
         1,
@@ -197,11 +197,10 @@ class SharedScansTest {
 
   /** Suspends the calling step until no other step can run. */
   private void runOtherTasks() {
-    CpuScheduler scheduler =
-        policy.openSchedule(0, 0, false, CostHistory.CostClass.ORDINARY).getScheduler();
-    scheduler.releaseCore(true);
+    SchedulingPolicy.TaskSchedule schedule = policy.openSchedule("user", 0, 0, false, CostHistory.CostClass.ORDINARY);
+    schedule.getScheduler().releaseCore();
     runThreads();
-    scheduler.acquireCore(new Priority(Priority.Level.REGULAR, 0), true);
+    schedule.getScheduler().acquireCore(schedule.getPriority());
   }
 
   private void startTaskWithSuccessors(int successorCount) {
@@ -246,7 +245,7 @@ class SharedScansTest {
         };
     new ShardQueue(
             sharedScans,
-            policy.openSchedule(arrivalNanos++, 0, false, CostHistory.CostClass.ORDINARY),
+            policy.openSchedule("user", arrivalNanos++, 0, false, CostHistory.CostClass.ORDINARY),
             1,
             List.of(SHARDS.subList(0, 2), SHARDS.subList(2, 3)),
             1,
