@@ -455,7 +455,8 @@ public final class SegmentReader implements AutoCloseable {
       CompletableFuture<SegmentLoader.Result> request =
           hasRareColumn
               ? table.loader.loadRareColumns(segment, blockKey, columns, context.getCpuAccount())
-              : table.loader.requestLoad(segment, blockKey, columns, context.getPriority(), context.getCpuAccount(), 1);
+              : table.loader.requestLoad(
+                  segment, blockKey, columns, context.getPriority(), context.getCpuAccount(), 1);
       missListener.accept(blockKey);
       SegmentLoader.Result result;
       try {

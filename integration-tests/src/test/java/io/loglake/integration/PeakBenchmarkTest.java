@@ -19,7 +19,8 @@ class PeakBenchmarkTest {
 
     steps.runParts(2, "backfill --table peak --scale 0.001 --history 200s --partitions 4");
     steps.runParts(1, load + " --run first");
-    steps.runParts(1, load + " --run second --varied-clients 3 --heavy-clients 1 --varied-after 2s");
+    steps.runParts(
+        1, load + " --run second --varied-clients 3 --heavy-clients 1 --varied-after 2s");
     steps.runParts(2, "oracle --run second");
     JsonNode report =
         Json.MAPPER.readTree(steps.runStep("report --run second --json --output " + output));

@@ -55,7 +55,8 @@ final class PlanRunner implements SubplanRunner, AutoCloseable {
     memory =
         service
             .getMemory()
-            .createQueryOwner(queryId, user.name(), MemoryPool.Priority.LOOKUP, user.getMaxMemoryBytes());
+            .createQueryOwner(
+                queryId, user.name(), MemoryPool.Priority.LOOKUP, user.getMaxMemoryBytes());
     batchReservation = memory.createBatchReservation();
   }
 

@@ -81,9 +81,15 @@ public final class QueryLoad implements AutoCloseable {
     return new LinkedBlockingQueue<>(pool);
   }
 
-  /** Adds a client that sends each query when the previous one has finished. {@code userInfo} is that of {@link #createPool}. */
+  /**
+   * Adds a client that sends each query when the previous one has finished. {@code userInfo} is
+   * that of {@link #createPool}.
+   */
   public void addClosedLoop(
-      int urlIndex, @Nullable String userInfo, ToLongFunction<Schedule> getStartMillis, QuerySource source) {
+      int urlIndex,
+      @Nullable String userInfo,
+      ToLongFunction<Schedule> getStartMillis,
+      QuerySource source) {
     BlockingQueue<SqlClient> pool = createPool(urlIndex, 1, userInfo);
     addLoop(
         Thread.ofVirtual(),

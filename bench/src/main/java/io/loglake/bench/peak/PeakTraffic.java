@@ -28,7 +28,15 @@ import picocli.CommandLine.Option;
 /** The closed-loop scan clients of the peak benchmark, and their flags. */
 final class PeakTraffic implements Traffic {
   private static final Set<String> COSTLIEST_SHAPES =
-      Set.of("campaign_url_like", "campaign_url_path", "campaign_distinct_items", "campaign_top_items", "funnel_url_step", "funnel_map_step", "funnel_by_item", "funnel_per_item");
+      Set.of(
+          "campaign_url_like",
+          "campaign_url_path",
+          "campaign_distinct_items",
+          "campaign_top_items",
+          "funnel_url_step",
+          "funnel_map_step",
+          "funnel_by_item",
+          "funnel_per_item");
 
   @Option(
       names = "--scan-clients",
@@ -67,15 +75,27 @@ final class PeakTraffic implements Traffic {
         "Expected --scan-clients >= 0, --varied-clients >= 0 and --heavy-clients >= 0");
     Benchmarks.requireValid(
         variedDelay == null
-            || (variedClientCount + heavyClientCount > 0 && variedDelay.compareTo(options.duration) < 0),
+            || (variedClientCount + heavyClientCount > 0
+                && variedDelay.compareTo(options.duration) < 0),
         "Expected --varied-after below --duration, and with --varied-clients or --heavy-clients");
   }
 
   /** Part 0 runs all heavy clients, so that they have one user. */
-  LoadResult runLoad(BenchmarkTable table, LoadOptions options, Part part, long startMillis, Consumer<Schedule> scheduleListener) {
+  LoadResult runLoad(
+      BenchmarkTable table,
+      LoadOptions options,
+      Part part,
+      long startMillis,
+      Consumer<Schedule> scheduleListener) {
     try (SqlUsers users = new SqlUsers(table, 0, part.index == 0 && heavyClientCount > 0 ? 1 : 0)) {
       heavyUserInfo = Iterables.getFirst(users.listCredentials(), null);
-      return LoadRun.runLoad(table, options, this, part, startMillis, (schedule, _) -> scheduleListener.accept(schedule));
+      return LoadRun.runLoad(
+          table,
+          options,
+          this,
+          part,
+          startMillis,
+          (schedule, _) -> scheduleListener.accept(schedule));
     }
   }
 
@@ -99,7 +119,11 @@ final class PeakTraffic implements Traffic {
               QueryRequest.of(generator.drawVariedQuery(options.variedSets, nowMillis)));
     }
     for (int index = 0; heavyUserInfo != null && index < heavyClientCount; index++) {
-      load.addClosedLoop(index, heavyUserInfo, Schedule::variedStartMillis, (generator, _, nowMillis) -> drawHeavyQuery(generator, nowMillis));
+      load.addClosedLoop(
+          index,
+          heavyUserInfo,
+          Schedule::variedStartMillis,
+          (generator, _, nowMillis) -> drawHeavyQuery(generator, nowMillis));
     }
     return part.getShare(scanClientCount);
   }
@@ -109,8 +133,10 @@ final class PeakTraffic implements Traffic {
     AnalysisKind[] kinds = AnalysisKind.values();
     WorkloadQuery query =
         generator.getRandom().nextBoolean()
-            ? generator.drawVariedScan(List.of(ShapeSet.TUNING), COSTLIEST_SHAPES::contains, range, nowMillis)
-            : generator.drawAnalysis(kinds[generator.getRandom().nextInt(kinds.length)], range, nowMillis);
+            ? generator.drawVariedScan(
+                List.of(ShapeSet.TUNING), COSTLIEST_SHAPES::contains, range, nowMillis)
+            : generator.drawAnalysis(
+                kinds[generator.getRandom().nextInt(kinds.length)], range, nowMillis);
     return new QueryRequest(QueryClass.LONG_SCAN, "", _ -> query);
   }
 

@@ -40,7 +40,9 @@ final class ReportOptions {
             + report.phases().formatTable()
             + "\n"
             + formatVariedShapes(report)
-            + (report.heavyScans().count() == 0 ? "" : "- The heavy user's scans, p50 / p99 / max: " + report.heavyScans() + "\n")
+            + (report.heavyScans().count() == 0
+                ? ""
+                : "- The heavy user's scans, p50 / p99 / max: " + report.heavyScans() + "\n")
             + "- Ranges over half the starting rows, p50 / p99 / max: %s\n- Mean latency: funnel %s, campaign %s\n"
                 .formatted(
                     report.longScans(),

@@ -114,8 +114,14 @@ public final class QueryGenerator {
   }
 
   public WorkloadQuery drawAnalysis(AnalysisKind kind, Range range, long nowMillis) {
-    QueryScope scope = new QueryScope(random.nextLong(), range.startMillis(), Math.min(range.endMillis(), nowMillis), range.endMillis() == Range.OPEN);
-    return new WorkloadQuery.Analysis(AnalysisQuery.draw(kind, TableProfile.REFERENCE.getRoles(), scope), range);
+    QueryScope scope =
+        new QueryScope(
+            random.nextLong(),
+            range.startMillis(),
+            Math.min(range.endMillis(), nowMillis),
+            range.endMillis() == Range.OPEN);
+    return new WorkloadQuery.Analysis(
+        AnalysisQuery.draw(kind, TableProfile.REFERENCE.getRoles(), scope), range);
   }
 
   public RandomGenerator getRandom() {

@@ -31,10 +31,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds segment blocks, most urgent first, and then the accounts in turn. A segment has one build at a time, and each skips what
- * is cached by then, which merges concurrent misses. {@link LoadMemory} bounds their heap. There
- * are more threads than cores, so that fetching overlaps decoding. Small segments and lookups have
- * their own threads, so they never wait behind a cold scan. Thread-safe.
+ * Builds segment blocks, most urgent first, and then the accounts in turn. A segment has one build
+ * at a time, and each skips what is cached by then, which merges concurrent misses. {@link
+ * LoadMemory} bounds their heap. There are more threads than cores, so that fetching overlaps
+ * decoding. Small segments and lookups have their own threads, so they never wait behind a cold
+ * scan. Thread-safe.
  */
 public final class SegmentLoader implements AutoCloseable {
   public static final int SMALL_SEGMENT_ROWS = 100_000;
@@ -81,15 +82,22 @@ public final class SegmentLoader implements AutoCloseable {
 
     @Override
     public int compareTo(Task other) {
-      return ComparisonChain.start().compare(priority, other.priority).compare(round, other.round).compare(sequence, other.sequence).result();
+      return ComparisonChain.start()
+          .compare(priority, other.priority)
+          .compare(round, other.round)
+          .compare(sequence, other.sequence)
+          .result();
     }
   }
 
   public SegmentLoader(NodeContext node) {
-    lookupLoads = new LoadQueue(createUrgentExecutor("cache-lookup-load-", 4 * node.coreCount() + 12));
+    lookupLoads =
+        new LoadQueue(createUrgentExecutor("cache-lookup-load-", 4 * node.coreCount() + 12));
     smallLoads = new LoadQueue(createUrgentExecutor("cache-small-load-", 2 * node.coreCount() + 4));
-    largeLoads = new LoadQueue(createExecutor(
-            BackgroundThreads.createFactory("cache-large-load-"), 2 * node.coreCount() + 1));
+    largeLoads =
+        new LoadQueue(
+            createExecutor(
+                BackgroundThreads.createFactory("cache-large-load-"), 2 * node.coreCount() + 1));
     memory = new LoadMemory(node.heapBytes() / 4);
     node.meterRegistry()
         .gauge("loglake.cache.load.memory.bytes", memory, LoadMemory::getReservedBytes);
@@ -127,7 +135,13 @@ public final class SegmentLoader implements AutoCloseable {
   }
 
   /** As the other overload, and charges the load to {@code account}. */
-  public CompletableFuture<Result> requestLoad(Segment segment, BlockKey blockKey, List<Column> columns, ReadPriority priority, CpuAccount account, float score) {
+  public CompletableFuture<Result> requestLoad(
+      Segment segment,
+      BlockKey blockKey,
+      List<Column> columns,
+      ReadPriority priority,
+      CpuAccount account,
+      float score) {
     boolean isReload =
         segment.blocks.wasEvicted(blockKey)
             || segment.listBlockKeys(columns).stream().anyMatch(segment.blocks::wasEvicted);
@@ -166,7 +180,13 @@ public final class SegmentLoader implements AutoCloseable {
     boolean isRare = context.isCostly() || columns.stream().anyMatch(segment.table::isRareColumn);
     if ((!isRare || isSmall(segment)) && segment.hasReadAhead.compareAndSet(false, true)) {
       var _ =
-          requestLoad(segment, blockKey, columns, context.getPriority(), context.getCpuAccount(), READ_AHEAD_SCORE)
+          requestLoad(
+                  segment,
+                  blockKey,
+                  columns,
+                  context.getPriority(),
+                  context.getCpuAccount(),
+                  READ_AHEAD_SCORE)
               .thenAccept(
                   result -> {
                     result.releaseBlocks();
@@ -194,10 +214,7 @@ public final class SegmentLoader implements AutoCloseable {
         priority != ReadPriority.SCAN ? null : isReload ? missNanos : firstLoadNanos;
     CompletableFuture<Result> result = new CompletableFuture<>();
     submitBuild(
-        segment,
-        priority,
-        account,
-        () -> runBuild(segment, score, action, cpuNanos, result));
+        segment, priority, account, () -> runBuild(segment, score, action, cpuNanos, result));
     return result;
   }
 
@@ -236,7 +253,8 @@ public final class SegmentLoader implements AutoCloseable {
     List.of(lookupLoads, smallLoads, largeLoads).forEach(queue -> queue.executor.shutdown());
   }
 
-  private void submitBuild(Segment segment, ReadPriority priority, CpuAccount account, Runnable build) {
+  private void submitBuild(
+      Segment segment, ReadPriority priority, CpuAccount account, Runnable build) {
     LoadQueue queue = isLookup(segment) ? lookupLoads : isSmall(segment) ? smallLoads : largeLoads;
     long round = queue.rounds.assignRound(account);
     Runnable chargedBuild =
@@ -246,7 +264,10 @@ public final class SegmentLoader implements AutoCloseable {
           build.run();
           account.chargeCpu(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
         };
-    submitTask(queue.executor, segment, new Task(priority, round, nextSequence.getAndIncrement(), chargedBuild));
+    submitTask(
+        queue.executor,
+        segment,
+        new Task(priority, round, nextSequence.getAndIncrement(), chargedBuild));
   }
 
   /** Queues {@code task} again, at its old position, if {@code segment} has a running build. */

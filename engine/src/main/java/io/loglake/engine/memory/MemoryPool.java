@@ -218,7 +218,8 @@ public final class MemoryPool {
         owner.addBytes(owner.batchReservedBytes, neededBytes - heldBytes);
         heldBytes = neededBytes;
       } else if (bytes > 0) {
-        double share = owner.selectPoolShare(neededBytes <= MAX_SMALL_BYTES, neededBytes - heldBytes);
+        double share =
+            owner.selectPoolShare(neededBytes <= MAX_SMALL_BYTES, neededBytes - heldBytes);
         // A query that fills the pool by itself must not be refused, because no retry would
         // succeed.
         long maxTotalBytes = computeMaxTotalBytes(share);
@@ -249,7 +250,11 @@ public final class MemoryPool {
     private final Priority priority;
     private final long configuredLimitBytes;
 
-    private Owner(AtomicLong ownedBytes, @Nullable AtomicLong userBytes, Priority priority, long configuredLimitBytes) {
+    private Owner(
+        AtomicLong ownedBytes,
+        @Nullable AtomicLong userBytes,
+        Priority priority,
+        long configuredLimitBytes) {
       this.ownedBytes = ownedBytes;
       this.userBytes = userBytes;
       this.priority = priority;

@@ -1,5 +1,6 @@
 package io.loglake.engine.memory;
 
+import io.loglake.core.CpuAccount;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +56,17 @@ public interface QueryContext {
   /** Waits for I/O and lets another task use this task's core in the meantime. */
   <T> T await(CompletableFuture<T> future);
 
-  /** As {@link #await}, for a wait on other queries, which must not delay the start of tasks. */
-  default <T> T awaitPermit(CompletableFuture<T> permit) {
-    return await(permit);
+  /**
+   * Waits for one of the node's permits, which bound the aggregate states of streamed scans, and
+   * returns the action that releases it.
+   */
+  default Runnable acquireSlicePermit() {
+    return () -> {};
+  }
+
+  /** Returns the account for work that other threads do for this query. */
+  default CpuAccount getCpuAccount() {
+    return CpuAccount.NONE;
   }
 
   /** The counters of {@code system.queries} and {@code EXPLAIN ANALYZE}. */

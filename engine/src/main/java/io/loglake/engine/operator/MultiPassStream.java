@@ -1,5 +1,6 @@
 package io.loglake.engine.operator;
 
+import io.loglake.core.CpuAccount;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.hash.GroupIndex;
@@ -263,8 +264,13 @@ final class MultiPassStream implements BatchStream {
     }
 
     @Override
-    public <T> T awaitPermit(CompletableFuture<T> permit) {
-      return context.awaitPermit(permit);
+    public Runnable acquireSlicePermit() {
+      return context.acquireSlicePermit();
+    }
+
+    @Override
+    public CpuAccount getCpuAccount() {
+      return context.getCpuAccount();
     }
   }
 }

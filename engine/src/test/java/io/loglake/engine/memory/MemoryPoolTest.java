@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.core.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MemoryPoolTest {
@@ -12,6 +14,9 @@ class MemoryPoolTest {
   private final MemoryPool pool = new MemoryPool(100 * MIB, 75 * MIB);
   private final MemoryPool.Owner query =
       pool.createQueryOwner("query", MemoryPool.Priority.SCAN, Long.MAX_VALUE);
+
+  /** The pool refers to the totals of owners only weakly. */
+  private final List<MemoryPool.Owner> owners = new ArrayList<>();
 
   @Test
   void asksNoSoleOwnerToRetryAfterTheCapacityShrinks() {
@@ -38,5 +43,27 @@ class MemoryPoolTest {
     query.reserve(10 * MIB);
 
     assertThat(pool.getReservedBytes()).isEqualTo(55 * MIB);
+  }
+
+  @Test
+  void keepsMemoryForAnotherUserWhateverTheQueryCountOfOne() {
+    for (int index = 0; index < 20; index++) {
+      createScan("batch", index).reserve(4 * MIB);
+    }
+
+    assertThatThrownBy(() -> createScan("batch", 20).reserve(10 * MIB))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.OVERLOADED);
+    MemoryPool.Owner report = createScan("analyst", 0);
+    report.reserve(10 * MIB);
+
+    assertThat(report.holdsScarceMemory()).isFalse();
+    assertThat(owners.getFirst().holdsScarceMemory()).isTrue();
+  }
+
+  private MemoryPool.Owner createScan(String userName, int index) {
+    owners.add(
+        pool.createQueryOwner(
+            userName + index, userName, MemoryPool.Priority.SCAN, Long.MAX_VALUE));
+    return owners.getLast();
   }
 }

@@ -125,7 +125,10 @@ public final class Coordinator implements PlanExecutor {
     }
     QueryAdmission admission = isLookup ? lookupAdmission : scanAdmission;
     String userName = request.userName();
-    if (!admission.requestPermit(userName).completeOnTimeout(false, ADMISSION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join()) {
+    if (!admission
+        .requestPermit(userName)
+        .completeOnTimeout(false, ADMISSION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join()) {
       throw new LogLakeException(
           ErrorCode.OVERLOADED,
           "Too many queries are running on this node; retry later: query.max_concurrency="

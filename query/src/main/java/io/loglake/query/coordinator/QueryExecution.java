@@ -215,7 +215,10 @@ final class QueryExecution implements PlanExecutor.Execution {
     return services
         .memory()
         .createQueryOwner(
-            attemptId, request.userName(), getCostClass().selectMemoryPriority(isLookup), request.maxMemoryBytes());
+            attemptId,
+            request.userName(),
+            getCostClass().selectMemoryPriority(isLookup),
+            request.maxMemoryBytes());
   }
 
   /**

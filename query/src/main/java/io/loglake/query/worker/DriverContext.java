@@ -1,5 +1,6 @@
 package io.loglake.query.worker;
 
+import io.loglake.core.CpuAccount;
 import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.memory.Spiller;
@@ -38,6 +39,7 @@ final class DriverContext implements QueryContext {
   private long sliceStartNanos;
   private long sliceStartCpuNanos;
   private long busyNanos;
+  private boolean hasPermit;
   private final AtomicLong batchBytes = new AtomicLong();
 
   /** The size of the batches that prevented the latest yield, or 0. */
@@ -71,12 +73,11 @@ final class DriverContext implements QueryContext {
             || System.nanoTime() - sliceStartNanos > SchedulingPolicy.TIME_SLICE_NANOS)) {
       refusedBytes = 0;
       finishSlice();
-      if (schedule.getPriority().level() == Priority.Level.LONG
-          && (isCostly() || busyNanos > MAX_PASS_BUSY_NANOS)) {
+      if (schedule.isLong() && (isCostly() || busyNanos > MAX_PASS_BUSY_NANOS)) {
         // An expensive task starts with its pass, but must not hold up the other members.
         leavePass();
       }
-      if (scheduler.shouldPreempt(getPriority())) {
+      if (scheduler.shouldPreempt(getQueuePriority())) {
         long bytes = batchBytes.get();
         if (scheduler.tryAddSuspendedBytes(bytes)) {
           suspend(false, bytes, () -> true);
@@ -137,15 +138,6 @@ final class DriverContext implements QueryContext {
 
   @Override
   public <T> T await(CompletableFuture<T> future) {
-    return awaitWithoutCore(future, true);
-  }
-
-  @Override
-  public <T> T awaitPermit(CompletableFuture<T> permit) {
-    return awaitWithoutCore(permit, false);
-  }
-
-  private <T> T awaitWithoutCore(CompletableFuture<T> future, boolean waitsForIo) {
     if (future.isDone() || !thread.equals(Thread.currentThread())) {
       return account.await(future);
     }
@@ -153,7 +145,33 @@ final class DriverContext implements QueryContext {
     finishSlice();
     long bytes = batchBytes.get();
     scheduler.addSuspendedBytes(bytes);
-    return suspend(waitsForIo, bytes, () -> account.await(future));
+    return suspend(true, bytes, () -> account.await(future));
+  }
+
+  @Override
+  public Runnable acquireSlicePermit() {
+    // A nested wait could deadlock.
+    if (hasPermit || !thread.equals(Thread.currentThread())) {
+      return () -> {};
+    }
+    account.checkCanceled();
+    finishSlice();
+    Priority priority = getPriority();
+    long bytes = batchBytes.get();
+    scheduler.addSuspendedBytes(bytes);
+    scheduler.acquirePermit(priority);
+    scheduler.removeSuspendedBytes(bytes);
+    sliceStartNanos = System.nanoTime();
+    hasPermit = true;
+    return () -> {
+      hasPermit = false;
+      scheduler.releasePermit(priority);
+    };
+  }
+
+  @Override
+  public CpuAccount getCpuAccount() {
+    return scheduler.getAccount(schedule.getPriority());
   }
 
   /** Waits until the consumer of the task's output has made room. */
@@ -181,7 +199,11 @@ final class DriverContext implements QueryContext {
     account.addCount(Counter.CPU_NANOS, cpuNanos - sliceStartCpuNanos);
     long ownCpuNanos = cpuNanos - sliceStartCpuNanos - sharedCpuNanos;
     sharedCpuNanos = 0;
-    schedule.chargeSlice(ownCpuNanos, nowNanos - sliceStartNanos);
+    schedule.chargeSlice(
+        getPriority(),
+        ownCpuNanos,
+        nowNanos - sliceStartNanos,
+        account.getMemoryOwner().holdsScarceMemory());
     busyNanos +=
         passMembership == null ? nowNanos - sliceStartNanos : PASS_BUSY_FACTOR * ownCpuNanos;
     sliceStartNanos = nowNanos;
@@ -196,17 +218,26 @@ final class DriverContext implements QueryContext {
   }
 
   private Priority getPriority() {
-    return passMembership != null
-        ? new Priority(Priority.Level.REGULAR, passMembership.deadlineNanos())
-        : schedule.getPriority();
+    Priority priority = schedule.getPriority();
+    return passMembership == null
+        ? priority
+        : priority.withPassDeadline(passMembership.deadlineNanos());
+  }
+
+  /** The holder of a permit goes first in its level, because others may wait for that permit. */
+  private Priority getQueuePriority() {
+    return hasPermit ? getPriority().withDeadline(Long.MIN_VALUE) : getPriority();
   }
 
   private <T> T suspend(boolean waitsForIo, long suspendedBytes, Supplier<T> wait) {
-    scheduler.releaseCore(waitsForIo);
+    Priority priority = getPriority();
+    scheduler.addIoWaiters(priority, waitsForIo ? 1 : 0);
+    scheduler.releaseCore();
     try {
       return wait.get();
     } finally {
-      scheduler.acquireCore(getPriority(), waitsForIo);
+      scheduler.addIoWaiters(priority, waitsForIo ? -1 : 0);
+      scheduler.acquireCore(getQueuePriority());
       scheduler.removeSuspendedBytes(suspendedBytes);
       sliceStartNanos = System.nanoTime();
     }

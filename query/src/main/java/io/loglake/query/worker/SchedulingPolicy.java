@@ -147,7 +147,11 @@ final class SchedulingPolicy {
    * Registers a task. {@code rowCount} estimates the rows that it scans, and is 0 if it is no scan.
    */
   TaskSchedule openSchedule(
-      String userName, long deadlineNanos, long rowCount, boolean isLookup, CostHistory.CostClass costClass) {
+      String userName,
+      long deadlineNanos,
+      long rowCount,
+      boolean isLookup,
+      CostHistory.CostClass costClass) {
     taskCount.incrementAndGet();
     if (rowCount > 0 && queuedRowCount.getAndAdd(rowCount) == 0) {
       lastProgressNanos = clock.getAsLong();
@@ -158,7 +162,8 @@ final class SchedulingPolicy {
     if (!isLookup && costClass == CostHistory.CostClass.ORDINARY && !isWarmingUp()) {
       hasServedWarm = true;
     }
-    TaskSchedule schedule = new TaskSchedule(userName, deadlineNanos, rowCount, isLookup, costClass);
+    TaskSchedule schedule =
+        new TaskSchedule(userName, deadlineNanos, rowCount, isLookup, costClass);
     if (costClass == CostHistory.CostClass.COSTLY) {
       schedule.leaveBacklog();
     }
@@ -207,7 +212,11 @@ final class SchedulingPolicy {
     private long usedCpuNanos;
 
     private TaskSchedule(
-        String userName, long deadlineNanos, long rowCount, boolean isLookup, CostHistory.CostClass costClass) {
+        String userName,
+        long deadlineNanos,
+        long rowCount,
+        boolean isLookup,
+        CostHistory.CostClass costClass) {
       this.isLookup = isLookup;
       this.costClass = costClass;
       this.deadlineNanos = deadlineNanos;

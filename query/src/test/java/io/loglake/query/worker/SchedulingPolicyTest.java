@@ -36,7 +36,8 @@ class SchedulingPolicyTest {
   void limitsTheDelayThatAHeavyUserCausesWhateverItsConnections(int connectionCount) {
     SchedulingSimulation simulation = new SchedulingSimulation();
     Clients regular = simulation.addPeakClients(_ -> "user");
-    Clients heavy = simulation.addClients("batch", connectionCount, () -> simulation.drawLogUniform(10, 100));
+    Clients heavy =
+        simulation.addClients("batch", connectionCount, () -> simulation.drawLogUniform(10, 100));
     simulation.runClients();
 
     assertThat(regular.computePercentile(99)).isLessThan(1.25 * PEAK_P99_SECONDS);
@@ -94,7 +95,8 @@ class SchedulingPolicyTest {
       boolean isNew = index < 30;
       long costNanos = TimeUnit.MILLISECONDS.toNanos(isNew ? 400 : 10);
       SchedulingPolicy.TaskSchedule schedule =
-          policy.openSchedule("user", 
+          policy.openSchedule(
+              "user",
               index,
               1000,
               false,
@@ -125,7 +127,10 @@ class SchedulingPolicyTest {
   void delaysNoLargeClassOfSessions(double buildingShare) {
     double meanFactor = 0.6 + 0.4 * (6 + 9 * buildingShare);
     SchedulingSimulation simulation = new SchedulingSimulation();
-    Clients clients = simulation.addPeakClients(_ -> "user", (isFunnel, random) ->
+    Clients clients =
+        simulation.addPeakClients(
+            _ -> "user",
+            (isFunnel, random) ->
                 (!isFunnel
                         ? 1
                         : random.nextDouble() < buildingShare ? random.nextDouble(10, 20) : 6)
@@ -162,7 +167,8 @@ class SchedulingPolicyTest {
         new SchedulingPolicy(1, Runnable::run, Runnable::run, () -> false, () -> 0, () -> 0);
     Priority costly =
         policy
-            .openSchedule("user", -TimeUnit.MINUTES.toNanos(1), 10, false, CostHistory.CostClass.COSTLY)
+            .openSchedule(
+                "user", -TimeUnit.MINUTES.toNanos(1), 10, false, CostHistory.CostClass.COSTLY)
             .getPriority();
     SchedulingPolicy.TaskSchedule outlier =
         policy.openSchedule("user", 0, 10, false, CostHistory.CostClass.ORDINARY);
@@ -182,7 +188,10 @@ class SchedulingPolicyTest {
     isLoading.set(true);
 
     assertThat(
-            policy.openSchedule("user", 0, 10, false, CostHistory.CostClass.UNKNOWN).getPriority().level())
+            policy
+                .openSchedule("user", 0, 10, false, CostHistory.CostClass.UNKNOWN)
+                .getPriority()
+                .level())
         .isEqualTo(Priority.Level.LIMITED);
   }
 
@@ -205,5 +214,4 @@ class SchedulingPolicyTest {
     queued.chargeSlice(1, 1);
     assertThat(policy.measureLoad(true).isStalled()).isFalse();
   }
-
 }

@@ -38,7 +38,16 @@ final class SchedulingSimulation {
     private long cpuNanos;
 
     double computePercentile(int percentile) {
-      double v = Quantiles.percentiles().index(percentile).compute(latencySeconds); System.out.println("SIM " + new Throwable().getStackTrace()[1].getMethodName() + " p" + percentile + " " + v + " share " + getCpuShare()); // DEBUG
+      double v = Quantiles.percentiles().index(percentile).compute(latencySeconds);
+      System.out.println(
+          "SIM "
+              + new Throwable().getStackTrace()[1].getMethodName()
+              + " p"
+              + percentile
+              + " "
+              + v
+              + " share "
+              + getCpuShare()); // DEBUG
       return Quantiles.percentiles().index(percentile).compute(latencySeconds);
     }
 
@@ -61,7 +70,12 @@ final class SchedulingSimulation {
     Clients clients = new Clients();
     for (int index = 0; index < 300; index++) {
       boolean isFunnel = index % 5 < 2;
-      startLoop(new Session(getUserName.apply(index), new CostHistory(), () -> costFactor.apply(isFunnel, random), clients));
+      startLoop(
+          new Session(
+              getUserName.apply(index),
+              new CostHistory(),
+              () -> costFactor.apply(isFunnel, random),
+              clients));
     }
     return clients;
   }
@@ -102,7 +116,8 @@ final class SchedulingSimulation {
     long startNanos = nowNanos;
     long rowCount = (long) drawLogUniform(1000, 200_000);
     SchedulingPolicy.TaskSchedule schedule =
-        policy.openSchedule(session.userName, startNanos, rowCount, false, session.costs.getCostClass());
+        policy.openSchedule(
+            session.userName, startNanos, rowCount, false, session.costs.getCostClass());
     submitSlice(
         schedule,
         session.clients,
@@ -117,7 +132,10 @@ final class SchedulingSimulation {
   }
 
   private void submitSlice(
-      SchedulingPolicy.TaskSchedule schedule, Clients clients, long remainingNanos, Runnable onFinish) {
+      SchedulingPolicy.TaskSchedule schedule,
+      Clients clients,
+      long remainingNanos,
+      Runnable onFinish) {
     schedule
         .getScheduler()
         .submit(

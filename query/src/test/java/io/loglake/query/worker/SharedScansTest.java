@@ -197,7 +197,8 @@ class SharedScansTest {
 
   /** Suspends the calling step until no other step can run. */
   private void runOtherTasks() {
-    SchedulingPolicy.TaskSchedule schedule = policy.openSchedule("user", 0, 0, false, CostHistory.CostClass.ORDINARY);
+    SchedulingPolicy.TaskSchedule schedule =
+        policy.openSchedule("user", 0, 0, false, CostHistory.CostClass.ORDINARY);
     schedule.getScheduler().releaseCore();
     runThreads();
     schedule.getScheduler().acquireCore(schedule.getPriority());

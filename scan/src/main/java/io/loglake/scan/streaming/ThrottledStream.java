@@ -25,7 +25,7 @@ final class ThrottledStream implements BatchStream {
       return input.readBatch();
     }
     hasStarted = true;
-    Runnable release = scope.resources().slicePermits.acquirePermit(scope.context()::awaitPermit);
+    Runnable release = scope.context().acquireSlicePermit();
     try {
       return input.readBatch();
     } finally {

@@ -19,9 +19,6 @@ public final class ScanResources {
   public final DictionaryMatches dictionaryMatches = new DictionaryMatches();
   public final RecentNames funnelPrefixes = new RecentNames();
 
-  /** Bounds the aggregate states of streamed scans, however many queries run. */
-  public final AsyncSemaphore slicePermits;
-
   private final int coreCount;
   private final Map<Class<?>, BlockingQueue<Object>> poolByType = new ConcurrentHashMap<>();
 
@@ -29,7 +26,6 @@ public final class ScanResources {
     this.usesKernels = usesKernels;
     this.usage = usage;
     this.coreCount = coreCount;
-    slicePermits = new AsyncSemaphore(coreCount + 1);
   }
 
   /** Returns the working memory of an earlier kernel, or new memory from {@code factory}. */
