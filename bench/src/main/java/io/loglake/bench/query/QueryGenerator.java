@@ -13,6 +13,7 @@ import io.loglake.workload.Session;
 import io.loglake.workload.analysis.AnalysisKind;
 import io.loglake.workload.analysis.AnalysisQuery;
 import io.loglake.workload.profile.TableProfile;
+import io.loglake.workload.varied.QueryScope;
 import io.loglake.workload.varied.ShapeSet;
 import io.loglake.workload.varied.VariedShape;
 import java.util.List;

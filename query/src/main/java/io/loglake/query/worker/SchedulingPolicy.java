@@ -332,8 +332,9 @@ final class SchedulingPolicy {
     /** Size classes are powers of two, because tasks that alternate all build the same index. */
     private Priority createPriority(UserQueue user, Priority.Level level, long orderNanos) {
       long unitNanos =
-          level == Priority.Level.REGULAR ? REGULAR_SIZE_UNIT_NANOS : LIMITED_SIZE_UNIT_NANOS;
-      long unitCount = Math.max(usedCpuNanos, minCpuNanos) / (unitNanos * coreCount);
+          coreCount * (level == Priority.Level.REGULAR ? REGULAR_SIZE_UNIT_NANOS : LIMITED_SIZE_UNIT_NANOS);
+      // The estimate may come from far costlier scans, so it counts for one unit at most.
+      long unitCount = Math.max(usedCpuNanos, Math.min(minCpuNanos, unitNanos)) / unitNanos;
       int sizeClass = Long.SIZE - (canPass ? Long.numberOfLeadingZeros(unitCount) : 0);
       return new Priority(user, level, orderNanos, sizeClass);
     }

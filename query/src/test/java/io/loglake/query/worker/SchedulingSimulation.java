@@ -38,16 +38,6 @@ final class SchedulingSimulation {
     private long cpuNanos;
 
     double computePercentile(int percentile) {
-      double v = Quantiles.percentiles().index(percentile).compute(latencySeconds);
-      System.out.println(
-          "SIM "
-              + new Throwable().getStackTrace()[1].getMethodName()
-              + " p"
-              + percentile
-              + " "
-              + v
-              + " share "
-              + getCpuShare()); // DEBUG
       return Quantiles.percentiles().index(percentile).compute(latencySeconds);
     }
 
