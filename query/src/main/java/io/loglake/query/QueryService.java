@@ -47,7 +47,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
       Setting.ofInteger(
               "query.max_concurrency",
               "512",
-              "Scans, and separately lookups, that one node coordinates at a time. A further one waits 1 s, then fails with SQLSTATE 53000.")
+              "Scans, and separately lookups, that one node coordinates at a time. A further one waits 1 s, then fails with SQLSTATE 53000, unless its user is below an equal share.")
           .requirePositive();
   static final Setting<Long> MAX_MEMORY =
       Setting.ofBytes(

@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class LevelQueue {
   /** The share of the level's time for drivers that pass an earlier deadline. */
   private static final double PASSING_SHARE = 0.35;
+
+  /** A task that has waited this long is passed less, except by the two smallest size classes. */
+  private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(40);
+
+  private static final int OVERDUE_COST_FACTOR = 8;
 
   private final Order deadlineOrder = new Order(Comparator.comparingLong(Priority::deadlineNanos));
   private final Order sizeOrder =
@@ -51,12 +57,20 @@ final class LevelQueue {
   }
 
   void chargeSlice(Priority priority, long busyNanos) {
+    passingShare.recordCpu(
+        (long) (PASSING_SHARE * busyNanos), computePassingCostFactor(priority) * busyNanos);
+  }
+
+  private int computePassingCostFactor(Priority priority) {
     Ticket earliest = deadlineOrder.findFirstTicket(_ -> true);
-    boolean hasPassed =
-        earliest != null
-            && earliest.priority().deadlineNanos() < priority.deadlineNanos()
-            && earliest.priority().sizeClass() > priority.sizeClass();
-    passingShare.recordCpu((long) (PASSING_SHARE * busyNanos), hasPassed ? busyNanos : 0);
+    if (earliest == null
+        || earliest.priority().deadlineNanos() >= priority.deadlineNanos()
+        || earliest.priority().sizeClass() <= priority.sizeClass()) {
+      return 0;
+    }
+    boolean isOverdue =
+        earliest.priority().deadlineNanos() < priority.deadlineNanos() - OVERDUE_NANOS;
+    return isOverdue && priority.sizeClass() > 1 ? OVERDUE_COST_FACTOR : 1;
   }
 
   /** Returns the number of open tasks, whether their drivers run, are queued or wait for I/O. */

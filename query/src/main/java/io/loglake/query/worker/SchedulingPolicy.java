@@ -48,7 +48,7 @@ final class SchedulingPolicy {
    * hours blocks no others. A large factor would raise p99. The time is rounded to a power of two,
    * because tasks that alternate in short slices all build the same index.
    */
-  private static final int LONG_DELAY_FACTOR = 5;
+  private static final int LONG_DELAY_FACTOR = 2;
 
   /**
    * The CPU time per core up to which regular tasks are of one size class. In a closed loop, each
@@ -332,7 +332,10 @@ final class SchedulingPolicy {
     /** Size classes are powers of two, because tasks that alternate all build the same index. */
     private Priority createPriority(UserQueue user, Priority.Level level, long orderNanos) {
       long unitNanos =
-          coreCount * (level == Priority.Level.REGULAR ? REGULAR_SIZE_UNIT_NANOS : LIMITED_SIZE_UNIT_NANOS);
+          coreCount
+              * (level == Priority.Level.REGULAR
+                  ? REGULAR_SIZE_UNIT_NANOS
+                  : LIMITED_SIZE_UNIT_NANOS);
       // The estimate may come from far costlier scans, so it counts for one unit at most.
       long unitCount = Math.max(usedCpuNanos, Math.min(minCpuNanos, unitNanos)) / unitNanos;
       int sizeClass = Long.SIZE - (canPass ? Long.numberOfLeadingZeros(unitCount) : 0);

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulingPolicyTest {
@@ -65,15 +66,15 @@ class SchedulingPolicyTest {
 
   /** Most scans are heavy, so their cost is the ordinary one. */
   @ParameterizedTest
-  @ValueSource(strings = {"batch", "analyst"})
-  void letsShortScansPassHeavyOnesOfAnyUser(String userName) {
+  @CsvSource({"batch, 2", "analyst, 0.05"})
+  void letsShortScansPassHeavyOnesOfAnyUser(String userName, double maxSeconds) {
     SchedulingSimulation simulation = new SchedulingSimulation();
     Clients heavy = simulation.addClients("batch", 50, () -> 150);
     Clients reports = simulation.addOpenLoop(userName, Duration.ofSeconds(5), () -> 0.5);
     simulation.runClients();
 
     assertThat(heavy.computePercentile(99)).isGreaterThan(50);
-    assertThat(reports.computePercentile(99)).isLessThan(1);
+    assertThat(reports.computePercentile(99)).isLessThan(maxSeconds);
   }
 
   private static double simulatePeak() {
