@@ -27,7 +27,10 @@ final class WriteMemory implements AutoCloseable {
     this.pool = pool;
     owner =
         pool.createQueryOwner(
-            UUID.randomUUID().toString(), MemoryPool.Priority.SCAN, user.getMaxMemoryBytes());
+            UUID.randomUUID().toString(),
+            user.name(),
+            MemoryPool.Priority.SCAN,
+            user.getMaxMemoryBytes());
     reservation = new RequestMemory(owner);
   }
 

@@ -49,7 +49,7 @@ final class SharedFiltersTest {
   void asksForARetryOnlyIfTheStoredRowsAreSmall(double otherShare, ErrorCode expectedCode) {
     MemoryPool pool = new MemoryPool(100 << 20, 75 << 20);
     fixture.service.setMemory(pool);
-    pool.createQueryOwner("other", MemoryPool.Priority.SCAN, Long.MAX_VALUE)
+    pool.createQueryOwner("other", "admin", MemoryPool.Priority.SCAN, Long.MAX_VALUE)
         .reserve((long) (otherShare * pool.getCapacityBytes()));
     SqlFixture.assertErrorCode(
         fixture.session,

@@ -64,7 +64,7 @@ final class StatementMemoryTest {
       queryRows("SELECT '" + "x".repeat(2000) + "'");
     }
     MemoryPool.Owner other =
-        pool.createQueryOwner("other", MemoryPool.Priority.SCAN, Long.MAX_VALUE);
+        pool.createQueryOwner("other", "admin", MemoryPool.Priority.SCAN, Long.MAX_VALUE);
     other.reserve(other.getLimitBytes());
 
     assertFirstBatchIsReserved("SELECT * FROM system.queries");
@@ -117,7 +117,7 @@ final class StatementMemoryTest {
   void readsASmallRejectedFileWhileOthersHoldTheMemory() {
     appendRejectedRecords(5);
     MemoryPool.Owner other =
-        pool.createQueryOwner("other", MemoryPool.Priority.SCAN, Long.MAX_VALUE);
+        pool.createQueryOwner("other", "admin", MemoryPool.Priority.SCAN, Long.MAX_VALUE);
     other.reserve(other.getLimitBytes());
 
     assertThat(queryRows("SELECT * FROM system.rejected_records")).hasSize(5);
@@ -211,7 +211,7 @@ final class StatementMemoryTest {
 
   private void assertRefusedInFullPool(String sql) {
     MemoryPool.Owner other =
-        pool.createQueryOwner("other", MemoryPool.Priority.SCAN, Long.MAX_VALUE);
+        pool.createQueryOwner("other", "admin", MemoryPool.Priority.SCAN, Long.MAX_VALUE);
     other.reserve(other.getLimitBytes());
     SqlFixture.assertErrorCode(session, sql, ErrorCode.OVERLOADED);
     assertThat(queryRows("SELECT count(*) FROM system.tables")).containsExactly("1");
