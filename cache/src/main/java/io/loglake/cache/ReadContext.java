@@ -20,6 +20,14 @@ public interface ReadContext {
     return CpuAccount.NONE;
   }
 
+  /**
+   * Waits until this reader may start a load of a rare column, and returns the action that ends its
+   * turn.
+   */
+  default Runnable acquireLoadPermit() {
+    return () -> {};
+  }
+
   /** Waits for {@code future}; may throw if the query is canceled. */
   <T> T await(CompletableFuture<T> future);
 

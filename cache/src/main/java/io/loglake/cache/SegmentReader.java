@@ -24,6 +24,7 @@ import io.loglake.cache.source.PageDecoder;
 import io.loglake.cache.source.SourceRows;
 import io.loglake.cache.source.StreamedColumn;
 import io.loglake.cache.source.WideColumns;
+import io.loglake.core.CpuAccount;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -452,19 +453,7 @@ public final class SegmentReader implements AutoCloseable {
                       .filter(
                           expected -> !blocks.containsKey(segment.getBlockKey(expected, codecs))))
               .toList();
-      CompletableFuture<SegmentLoader.Result> request =
-          hasRareColumn
-              ? table.loader.loadRareColumns(segment, blockKey, columns, context.getCpuAccount())
-              : table.loader.requestLoad(
-                  segment, blockKey, columns, context.getPriority(), context.getCpuAccount(), 1);
-      missListener.accept(blockKey);
-      SegmentLoader.Result result;
-      try {
-        result = context.await(request.copy());
-      } catch (RuntimeException exception) {
-        var _ = request.thenAccept(SegmentLoader.Result::releaseBlocks);
-        throw exception;
-      }
+      SegmentLoader.Result result = loadBlocks(blockKey, columns);
       result
           .blocks()
           .forEach(
@@ -477,5 +466,32 @@ public final class SegmentReader implements AutoCloseable {
       block = Objects.requireNonNull(blocks.get(blockKey));
     }
     return block;
+  }
+
+  private SegmentLoader.Result loadBlocks(BlockKey blockKey, List<Column> columns) {
+    CpuAccount account = context.getCpuAccount();
+    if (!hasRareColumn) {
+      return awaitLoad(
+          blockKey,
+          table.loader.requestLoad(segment, blockKey, columns, context.getPriority(), account, 1));
+    }
+    // A load is charged when it ends, so without a permit one user could start very many.
+    Runnable releasePermit = context.acquireLoadPermit();
+    try {
+      return awaitLoad(blockKey, table.loader.loadRareColumns(segment, blockKey, columns, account));
+    } finally {
+      releasePermit.run();
+    }
+  }
+
+  private SegmentLoader.Result awaitLoad(
+      BlockKey blockKey, CompletableFuture<SegmentLoader.Result> request) {
+    missListener.accept(blockKey);
+    try {
+      return context.await(request.copy());
+    } catch (RuntimeException exception) {
+      var _ = request.thenAccept(SegmentLoader.Result::releaseBlocks);
+      throw exception;
+    }
   }
 }

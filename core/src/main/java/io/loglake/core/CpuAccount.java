@@ -1,12 +1,18 @@
 package io.loglake.core;
 
-/**
- * The share of a node that pays for work which runs outside the query scheduler, such as a load.
- * Equal accounts are the same share. Thread-safe.
- */
+/** Pays for work that runs outside the query scheduler, such as a load. Thread-safe. */
 public interface CpuAccount {
-  /** Work for no user. */
-  CpuAccount NONE = _ -> {};
+  /** Work for no query. */
+  CpuAccount NONE = (_, _) -> {};
 
-  void chargeCpu(long cpuNanos);
+  /**
+   * Work that {@code isShared} with other queries counts toward the user's share, but not as a cost
+   * of the query.
+   */
+  void chargeCpu(long cpuNanos, boolean isShared);
+
+  /** Returns an object that is equal for all accounts of one share of the node. */
+  default Object getShareIdentity() {
+    return this;
+  }
 }

@@ -5,22 +5,23 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Orders the loads of one queue round-robin by account, so that the many loads of one user delay
+ * Orders the loads of one queue round-robin by share, so that the many loads of one user delay
  * those of another by one each. Thread-safe.
  */
 final class LoadRounds {
-  private final Map<CpuAccount, Long> lastRoundByAccount = new HashMap<>();
+  private final Map<Object, Long> lastRoundByShare = new HashMap<>();
   private long currentRound;
 
   /** Returns the round in which a new load of {@code account} should start. */
   synchronized long assignRound(CpuAccount account) {
-    return lastRoundByAccount.merge(account, currentRound, (lastRound, _) -> lastRound + 1);
+    return lastRoundByShare.merge(
+        account.getShareIdentity(), currentRound, (lastRound, _) -> lastRound + 1);
   }
 
   synchronized void recordStart(long round) {
     if (round > currentRound) {
       currentRound = round;
-      lastRoundByAccount.values().removeIf(lastRound -> lastRound < round);
+      lastRoundByShare.values().removeIf(lastRound -> lastRound < round);
     }
   }
 }

@@ -155,8 +155,8 @@ public final class SegmentLoader implements AutoCloseable {
   }
 
   /**
-   * Like {@link #requestLoad}, but an idle large segment is built on the calling thread. The query
-   * scheduler then charges the load to the scan, and bounds the share of all such loads.
+   * Like {@link #requestLoad}, but loads only {@code columns}, ranks their blocks below all others
+   * and counts as a cost of the query.
    */
   public CompletableFuture<Result> loadRareColumns(
       Segment segment, BlockKey blockKey, List<Column> columns, CpuAccount account) {
@@ -165,9 +165,7 @@ public final class SegmentLoader implements AutoCloseable {
     CompletableFuture<Result> result = new CompletableFuture<>();
     Runnable build =
         () -> runBuild(segment, SegmentReader.RARE_BLOCK_SCORE, action, firstLoadNanos, result);
-    if (isSmall(segment) || tryRunExclusively(segment, build) != null) {
-      submitBuild(segment, ReadPriority.SCAN, account, build);
-    }
+    submitBuild(segment, ReadPriority.SCAN, account, false, build);
     return result;
   }
 
@@ -214,7 +212,7 @@ public final class SegmentLoader implements AutoCloseable {
         priority != ReadPriority.SCAN ? null : isReload ? missNanos : firstLoadNanos;
     CompletableFuture<Result> result = new CompletableFuture<>();
     submitBuild(
-        segment, priority, account, () -> runBuild(segment, score, action, cpuNanos, result));
+        segment, priority, account, true, () -> runBuild(segment, score, action, cpuNanos, result));
     return result;
   }
 
@@ -254,7 +252,11 @@ public final class SegmentLoader implements AutoCloseable {
   }
 
   private void submitBuild(
-      Segment segment, ReadPriority priority, CpuAccount account, Runnable build) {
+      Segment segment,
+      ReadPriority priority,
+      CpuAccount account,
+      boolean isShared,
+      Runnable build) {
     LoadQueue queue = isLookup(segment) ? lookupLoads : isSmall(segment) ? smallLoads : largeLoads;
     long round = queue.rounds.assignRound(account);
     Runnable chargedBuild =
@@ -262,7 +264,7 @@ public final class SegmentLoader implements AutoCloseable {
           queue.rounds.recordStart(round);
           long startCpuNanos = THREADS.getCurrentThreadCpuTime();
           build.run();
-          account.chargeCpu(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+          account.chargeCpu(THREADS.getCurrentThreadCpuTime() - startCpuNanos, isShared);
         };
     submitTask(
         queue.executor,

@@ -9,8 +9,8 @@ class LoadRoundsTest {
   @Test
   void alternatesANewAccountWithTheQueuedLoadsOfAnother() {
     LoadRounds rounds = new LoadRounds();
-    CpuAccount batch = _ -> {};
-    CpuAccount analyst = _ -> {};
+    CpuAccount batch = (_, _) -> {};
+    CpuAccount analyst = (_, _) -> {};
     for (int index = 0; index < 100; index++) {
       assertThat(rounds.assignRound(batch)).isEqualTo(index);
     }

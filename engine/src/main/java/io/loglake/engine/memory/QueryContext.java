@@ -57,8 +57,8 @@ public interface QueryContext {
   <T> T await(CompletableFuture<T> future);
 
   /**
-   * Waits for one of the node's permits, which bound the aggregate states of streamed scans, and
-   * returns the action that releases it.
+   * Waits for one of the node's permits, which bound the aggregate states of streamed scans and the
+   * loads of rare columns, and returns the action that releases it.
    */
   default Runnable acquireSlicePermit() {
     return () -> {};

@@ -2,7 +2,6 @@ package io.loglake.query.worker;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import io.loglake.core.CpuAccount;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -56,12 +55,12 @@ final class CpuScheduler {
   /** Charges a time slice in which a driver of {@code priority} held a core. */
   synchronized void chargeSlice(Priority priority, long cpuNanos, long busyNanos) {
     priority.getQueue().chargeSlice(priority, busyNanos);
-    chargeTime(priority.user(), priority.level(), cpuNanos, busyNanos);
+    chargeTime(priority, cpuNanos, busyNanos);
   }
 
-  /** Returns the account for work that other threads do for drivers of {@code priority}. */
-  CpuAccount getAccount(Priority priority) {
-    return new LevelAccount(this, priority.user(), priority.level());
+  /** Charges the user and the level of {@code priority}, also for work on other threads. */
+  synchronized void chargeTime(Priority priority, long cpuNanos, long busyNanos) {
+    queue.chargeTime(priority.user(), priority.level(), cpuNanos, busyNanos);
   }
 
   /** Returns whether most of the tasks that {@code user} could wait for are those of another. */
@@ -139,11 +138,6 @@ final class CpuScheduler {
     return queue.hasEarlierTicket(priority, this::isRunnable);
   }
 
-  private synchronized void chargeTime(
-      UserQueue user, Priority.Level level, long cpuNanos, long busyNanos) {
-    queue.chargeTime(user, level, cpuNanos, busyNanos);
-  }
-
   private synchronized void addPermits(Priority priority, int count) {
     permitCount += count;
     priority.getQueue().addPermits(count);
@@ -215,14 +209,6 @@ final class CpuScheduler {
     while (ticket != null) {
       ticket.action().run();
       ticket = ticket.kind() == Ticket.Kind.NEW ? pollTicket(1) : null;
-    }
-  }
-
-  private record LevelAccount(CpuScheduler scheduler, UserQueue user, Priority.Level level)
-      implements CpuAccount {
-    @Override
-    public void chargeCpu(long cpuNanos) {
-      scheduler.chargeTime(user, level, cpuNanos, cpuNanos);
     }
   }
 }

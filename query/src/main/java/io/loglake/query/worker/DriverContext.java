@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The context of a task for one thread at a time. It measures CPU time and yields to the scheduler.
  */
-final class DriverContext implements QueryContext {
+final class DriverContext implements QueryContext, CpuAccount {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /**
@@ -171,7 +171,18 @@ final class DriverContext implements QueryContext {
 
   @Override
   public CpuAccount getCpuAccount() {
-    return scheduler.getAccount(schedule.getPriority());
+    return this;
+  }
+
+  @Override
+  public void chargeCpu(long cpuNanos, boolean isShared) {
+    account.addCount(Counter.CPU_NANOS, isShared ? 0 : cpuNanos);
+    schedule.chargeLoad(cpuNanos, isShared);
+  }
+
+  @Override
+  public Object getShareIdentity() {
+    return schedule.getPriority().getQueue();
   }
 
   /** Waits until the consumer of the task's output has made room. */

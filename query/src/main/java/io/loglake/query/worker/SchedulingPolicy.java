@@ -170,6 +170,10 @@ final class SchedulingPolicy {
     return schedule;
   }
 
+  private boolean isContended() {
+    return clock.getAsLong() - contentionEndNanos < 0;
+  }
+
   private boolean isWarmingUp() {
     long nowNanos = clock.getAsLong();
     if (isLoading.getAsBoolean()) {
@@ -244,8 +248,7 @@ final class SchedulingPolicy {
 
     /** See {@link io.loglake.engine.memory.QueryContext#isCostly}. */
     boolean isCostly() {
-      return costClass == CostHistory.CostClass.COSTLY
-          && clock.getAsLong() - contentionEndNanos < 0;
+      return costClass == CostHistory.CostClass.COSTLY && isContended();
     }
 
     /** Returns the deadline of the task's query. */
@@ -299,10 +302,20 @@ final class SchedulingPolicy {
 
     /**
      * A pass waits for all of its members. So a user with few tasks stays out of the passes of one
-     * with many, and a costly task out of those of regular ones.
+     * with many, and new or costly sessions out of those of regular tasks.
      */
     boolean canJoinPasses() {
-      return !isCostly() && !getScheduler().isMinorUser(priority.user());
+      boolean wouldDelayRegularTasks =
+          costClass != CostHistory.CostClass.ORDINARY
+              && priority.level() == Priority.Level.LIMITED
+              && isContended();
+      return !wouldDelayRegularTasks && !getScheduler().isMinorUser(priority.user());
+    }
+
+    /** See {@link io.loglake.core.CpuAccount#chargeCpu}. The task may have been closed. */
+    synchronized void chargeLoad(long cpuNanos, boolean isShared) {
+      usedCpuNanos += isShared ? 0 : cpuNanos;
+      getScheduler().chargeTime(priority, cpuNanos, cpuNanos);
     }
 
     private void updatePriority() {

@@ -68,7 +68,7 @@ class CpuSchedulerTest {
     Queue<Runnable> threads = new ArrayDeque<>();
     CpuScheduler scheduler = new CpuScheduler(1, 0, threads::add);
     Priority batch = addTask(scheduler, "batch");
-    scheduler.submit(batch, () -> scheduler.getAccount(batch).chargeCpu(1_000_000_000));
+    scheduler.submit(batch, () -> scheduler.chargeTime(batch, 1_000_000_000, 1_000_000_000));
     scheduler.submit(batch, () -> events.add("batch"));
     scheduler.submit(addTask(scheduler, "analyst"), () -> events.add("analyst"));
 

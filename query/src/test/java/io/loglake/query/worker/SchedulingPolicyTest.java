@@ -77,6 +77,30 @@ class SchedulingPolicyTest {
     assertThat(reports.computePercentile(99)).isLessThan(maxSeconds);
   }
 
+  @Test
+  void keepsNewSessionsAndMinorUsersOutOfThePassesOfABusyUser() {
+    SchedulingPolicy policy =
+        new SchedulingPolicy(1, Runnable::run, Runnable::run, () -> false, () -> 0, () -> 0);
+    for (int index = 0; index < 8; index++) {
+      assertThat(
+              policy
+                  .openSchedule("user", 0, 10, false, CostHistory.CostClass.ORDINARY)
+                  .canJoinPasses())
+          .isTrue();
+    }
+
+    assertThat(
+            policy
+                .openSchedule("user", 0, 10, false, CostHistory.CostClass.UNKNOWN)
+                .canJoinPasses())
+        .isFalse();
+    assertThat(
+            policy
+                .openSchedule("other", 0, 10, false, CostHistory.CostClass.ORDINARY)
+                .canJoinPasses())
+        .isFalse();
+  }
+
   private static double simulatePeak() {
     SchedulingSimulation simulation = new SchedulingSimulation();
     Clients clients = simulation.addPeakClients(_ -> "user");

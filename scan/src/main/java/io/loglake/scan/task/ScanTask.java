@@ -346,6 +346,11 @@ public final class ScanTask implements ReadContext {
   }
 
   @Override
+  public Runnable acquireLoadPermit() {
+    return context.acquireSlicePermit();
+  }
+
+  @Override
   public ReadPriority getPriority() {
     return isLookup() ? ReadPriority.LOOKUP : ReadPriority.SCAN;
   }
