@@ -15,21 +15,7 @@ public final class RowTextLimit {
   /** Returns the decoded size of the text and the map entries of each row. */
   public static long[] measureRows(Batch rows) {
     long[] textBytes = new long[rows.rowCount()];
-    for (ColumnVector vector : rows.columns()) {
-      if (vector instanceof MapVector maps) {
-        for (int row = 0; row < textBytes.length; row++) {
-          for (int entry = maps.offsets()[row];
-              entry < maps.offsets()[row + 1] && !maps.isNull(row);
-              entry++) {
-            textBytes[row] += getLength(maps.keys(), entry) + getLength(maps.values(), entry);
-          }
-        }
-      } else if (vector instanceof BytesVector || vector instanceof DictionaryVector) {
-        for (int row = 0; row < textBytes.length; row++) {
-          textBytes[row] += getLength(vector, row);
-        }
-      }
-    }
+    rows.columns().forEach(vector -> addLengths(vector, textBytes));
     return textBytes;
   }
 
@@ -38,13 +24,39 @@ public final class RowTextLimit {
     return "a row can have at most 1 MiB of text: textBytes=" + textBytes;
   }
 
-  private static long getLength(ColumnVector text, int position) {
-    if (text instanceof DictionaryVector encoded) {
-      return encoded.isNull(position)
-          ? 0
-          : encoded.dictionary().getLength(encoded.codes()[position]);
+  private static void addLengths(ColumnVector vector, long[] sums) {
+    switch (vector) {
+      case BytesVector flat -> addFlatLengths(flat, sums);
+      case DictionaryVector encoded -> addEncodedLengths(encoded, sums);
+      case MapVector maps -> addMapLengths(maps, sums);
+      default -> {}
     }
-    BytesVector flat = (BytesVector) text;
-    return flat.isNull(position) ? 0 : flat.getLength(position);
+  }
+
+  private static void addFlatLengths(BytesVector text, long[] sums) {
+    for (int row = 0; row < sums.length; row++) {
+      sums[row] += text.isNull(row) ? 0 : text.getLength(row);
+    }
+  }
+
+  private static void addEncodedLengths(DictionaryVector text, long[] sums) {
+    int[] codes = text.codes();
+    int[] offsets = text.dictionary().offsets();
+    for (int row = 0; row < sums.length; row++) {
+      sums[row] += codes[row] < 0 ? 0 : offsets[codes[row] + 1] - offsets[codes[row]];
+    }
+  }
+
+  private static void addMapLengths(MapVector maps, long[] sums) {
+    int[] offsets = maps.offsets();
+    long[] entrySums = new long[offsets[sums.length]];
+    addLengths(maps.keys(), entrySums);
+    addLengths(maps.values(), entrySums);
+    for (int row = 0; row < sums.length; row++) {
+      int endEntry = maps.isNull(row) ? 0 : offsets[row + 1];
+      for (int entry = offsets[row]; entry < endEntry; entry++) {
+        sums[row] += entrySums[entry];
+      }
+    }
   }
 }

@@ -5,23 +5,27 @@ import static io.loglake.engine.value.Timestamps.HOUR_MICROS;
 import static io.loglake.engine.value.Timestamps.MINUTE_MICROS;
 import static io.loglake.engine.value.Timestamps.SECOND_MICROS;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
+import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** PostgreSQL's ISO text form of dates and timestamps. */
 public final class TemporalText {
+  /** The most bytes that {@link #writeText} writes. */
+  public static final int MAX_FORMATTED_BYTES = 48;
+
   private static final Pattern TIMESTAMP_PATTERN =
       Pattern.compile(
           "(?<year>\\d{4,6})(?<separator>[-/]?)(?<month>\\d{1,2})\\k<separator>(?<day>\\d{1,2})"
@@ -51,61 +55,96 @@ public final class TemporalText {
   private TemporalText() {}
 
   public static String formatDate(long epochDay) {
-    return format(epochDay, -1, "");
+    return format(epochDay, DataType.DATE, ZoneOffset.UTC);
   }
 
   public static String formatTimestamp(long micros) {
-    return format(Timestamps.toEpochDay(micros), Math.floorMod(micros, DAY_MICROS), "");
+    return format(micros, DataType.TIMESTAMP_MICROS, ZoneOffset.UTC);
   }
 
   /** Formats an instant as the local time and offset of {@code zone}. */
   public static String formatInstant(long micros, ZoneId zone) {
-    int offsetSeconds =
-        zone.getRules().getOffset(Instant.EPOCH.plus(micros, ChronoUnit.MICROS)).getTotalSeconds();
-    long localMicros = micros + offsetSeconds * SECOND_MICROS;
-    return format(
-        Timestamps.toEpochDay(localMicros),
-        Math.floorMod(localMicros, DAY_MICROS),
-        TimeZones.formatOffset(offsetSeconds));
+    return format(micros, DataType.TIMESTAMPTZ_MICROS, zone);
   }
 
-  private static String format(long epochDay, long microsOfDay, String offset) {
-    LocalDate date = LocalDate.ofEpochDay(epochDay);
-    int year = date.getYear();
-    StringBuilder text = new StringBuilder(32);
-    appendPadded(text, year > 0 ? year : 1 - year, 4).append('-');
-    appendPadded(text, date.getMonthValue(), 2).append('-');
-    appendPadded(text, date.getDayOfMonth(), 2);
-    if (microsOfDay >= 0) {
-      appendTime(text.append(' '), microsOfDay);
+  private static String format(long value, DataType type, ZoneId zone) {
+    byte[] text = new byte[MAX_FORMATTED_BYTES];
+    return new String(text, 0, writeText(value, type, zone, text, 0), StandardCharsets.ISO_8859_1);
+  }
+
+  /** Writes a DATE or TIMESTAMP as ASCII from {@code start}, and returns its end. */
+  public static int writeText(long value, DataType type, ZoneId zone, byte[] text, int start) {
+    boolean hasTime = type.kind() == TypeKind.TIMESTAMP;
+    long micros = hasTime ? value * Timestamps.getUnitMicros(type) : 0;
+    int offsetSeconds =
+        type.withTimeZone()
+            ? zone.getRules()
+                .getOffset(Instant.ofEpochSecond(Math.floorDiv(micros, SECOND_MICROS)))
+                .getTotalSeconds()
+            : 0;
+    long localMicros = micros + offsetSeconds * SECOND_MICROS;
+    LocalDate date = LocalDate.ofEpochDay(hasTime ? Timestamps.toEpochDay(localMicros) : value);
+    int year = date.getYear() > 0 ? date.getYear() : 1 - date.getYear();
+    int end =
+        year < 1000
+            ? writeTwoDigits(year % 100, text, writeTwoDigits(year / 100, text, start))
+            : NumberOutput.outputInt(year, text, start);
+    end = writeField('-', date.getMonthValue(), text, end);
+    end = writeField('-', date.getDayOfMonth(), text, end);
+    if (hasTime) {
+      text[end] = ' ';
+      end = writeTime(Math.floorMod(localMicros, DAY_MICROS), text, end + 1);
     }
-    return text.append(offset).append(year > 0 ? "" : " BC").toString();
+    if (type.withTimeZone()) {
+      end = writeAscii(TimeZones.formatOffset(offsetSeconds), text, end);
+    }
+    return date.getYear() > 0 ? end : writeAscii(" BC", text, end);
+  }
+
+  /** Writes the magnitude of {@code micros}. */
+  private static int writeTime(long micros, byte[] text, int start) {
+    long hours = Math.abs(micros / HOUR_MICROS);
+    int secondOfHour = (int) Math.abs(micros % HOUR_MICROS / SECOND_MICROS);
+    int fraction = (int) Math.abs(micros % SECOND_MICROS);
+    int end =
+        hours < 100
+            ? writeTwoDigits((int) hours, text, start)
+            : NumberOutput.outputLong(hours, text, start);
+    end = writeField(':', secondOfHour / 60, text, end);
+    end = writeField(':', secondOfHour % 60, text, end);
+    if (fraction != 0) {
+      end = writeField('.', fraction / 10_000, text, end);
+      end = writeTwoDigits(fraction / 100 % 100, text, end);
+      end = writeTwoDigits(fraction % 100, text, end);
+      while (text[end - 1] == '0') {
+        end--;
+      }
+    }
+    return end;
+  }
+
+  private static int writeField(char separator, int value, byte[] text, int start) {
+    text[start] = (byte) separator;
+    return writeTwoDigits(value, text, start + 1);
+  }
+
+  private static int writeTwoDigits(int value, byte[] text, int start) {
+    text[start] = (byte) ('0' + value / 10);
+    text[start + 1] = (byte) ('0' + value % 10);
+    return start + 2;
+  }
+
+  private static int writeAscii(String value, byte[] text, int start) {
+    for (int index = 0; index < value.length(); index++) {
+      text[start + index] = (byte) value.charAt(index);
+    }
+    return start + value.length();
   }
 
   /** Appends the magnitude of {@code micros}. */
   static void appendTime(StringBuilder text, long micros) {
-    appendPadded(text, Math.abs(micros / HOUR_MICROS), 2).append(':');
-    appendPadded(text, Math.abs(micros / MINUTE_MICROS % 60), 2).append(':');
-    appendPadded(text, Math.abs(micros / SECOND_MICROS % 60), 2);
-    if (micros % SECOND_MICROS != 0) {
-      appendPadded(
-          text.append('.'), Math.abs(micros % SECOND_MICROS), Timestamps.MAX_FRACTION_DIGITS);
-      while (text.charAt(text.length() - 1) == '0') {
-        text.setLength(text.length() - 1);
-      }
-    }
-  }
-
-  private static StringBuilder appendPadded(StringBuilder text, long value, int digitCount) {
-    if (digitCount == 2 && value >= 0 && value < 100) {
-      return text.append((char) ('0' + (int) value / 10)).append((char) ('0' + (int) value % 10));
-    }
-    for (int exponent = digitCount - 1;
-        exponent > 0 && value < Numbers.getPowerOfTen(exponent);
-        exponent--) {
-      text.append('0');
-    }
-    return text.append(value);
+    byte[] time = new byte[MAX_FORMATTED_BYTES];
+    text.append(new String(time, 0, writeTime(micros, time, 0), StandardCharsets.ISO_8859_1));
   }
 
   /** Returns the date part of {@code text}, ignoring any time and offset. */

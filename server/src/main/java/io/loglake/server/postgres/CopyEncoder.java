@@ -1,23 +1,22 @@
 package io.loglake.server.postgres;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
-import io.loglake.engine.value.ValueText;
 import io.loglake.sql.SqlSession;
 import io.loglake.sql.parser.PortalCommand;
 import io.loglake.sql.parser.PortalCommand.CopyFormat;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Writes a result as the messages of COPY TO STDOUT, one CopyData message for each row. */
 final class CopyEncoder {
@@ -29,7 +28,26 @@ final class CopyEncoder {
   static final String ESCAPED_CHARACTERS = "\b\f\n\r\t\013\\";
   static final String ESCAPE_LETTERS = "bfnrtv\\";
 
+  /** A line of only this value would end COPY FROM. */
+  private static final byte[] END_MARKER = {'\\', '.'};
+
+  /** The characters of numbers, booleans, dates and timestamps. */
+  private static final CharMatcher NUMBER_CHARACTERS = CharMatcher.anyOf("0123456789+-.: BCtf");
+
   private final PortalCommand.CopyOut options;
+
+  private final boolean isCsv;
+  private final byte[] nullText;
+
+  /** Whether a value with this byte needs escapes or quotes. */
+  private final boolean[] isSyntaxByte = new boolean[256];
+
+  /** What follows the escape character for each byte; 0 for a byte without an escape. */
+  private final byte[] escapedBytes = new byte[256];
+
+  /** Whether no value of {@link #NUMBER_CHARACTERS} needs escapes or quotes. */
+  private final boolean hasPlainNumbers;
+
   private final List<SqlSession.ResultColumn> columns;
   private final ZoneId zone;
   private final boolean isBinary;
@@ -42,6 +60,20 @@ final class CopyEncoder {
     this.columns = columns;
     this.zone = zone;
     isBinary = options.format() == CopyFormat.BINARY;
+    isCsv = options.format() == CopyFormat.CSV;
+
+    nullText = options.nullText().getBytes(StandardCharsets.UTF_8);
+    String syntax = (isCsv ? "\r\n" + options.quote() : ESCAPED_CHARACTERS) + options.delimiter();
+    syntax.chars().forEach(character -> isSyntaxByte[character] = true);
+    String escaped =
+        isCsv ? "" + options.quote() + options.escape() : options.delimiter() + ESCAPED_CHARACTERS;
+    String letters = isCsv ? escaped : options.delimiter() + ESCAPE_LETTERS;
+    for (int index = 0; index < escaped.length(); index++) {
+      escapedBytes[escaped.charAt(index)] = (byte) letters.charAt(index);
+    }
+    hasPlainNumbers =
+        NUMBER_CHARACTERS.matchesNoneOf(syntax)
+            && (nullText.length == 0 || !NUMBER_CHARACTERS.matchesAllOf(options.nullText()));
     boolean[] formats = new boolean[columns.size()];
     Arrays.fill(formats, true);
     binaryEncoder = new RowEncoder(columns, formats, zone);
@@ -65,24 +97,28 @@ final class CopyEncoder {
           columns.forEach(_ -> output.writeShort(isBinary ? 1 : 0));
         });
     if (options.hasHeader()) {
-      writeLine(writer, index -> columns.get(index).name(), new boolean[columns.size()]);
+      List<DataType> nameTypes = Collections.nCopies(columns.size(), DataType.VARCHAR);
+      Batch names =
+          Vectors.createBatch(
+              nameTypes, List.of(Lists.transform(columns, SqlSession.ResultColumn::name)));
+      writer.writeRowMessage(
+          'd',
+          output ->
+              writeLine(
+                  output,
+                  ResultBatch.create(names, nameTypes, zone),
+                  0,
+                  new boolean[columns.size()]));
     }
   }
 
-  void writeRow(BackendWriter writer, Batch batch, int position) {
+  void writeRow(BackendWriter writer, ResultBatch batch, int position) {
     if (isBinary) {
       writer.writeRowMessage(
           'd', output -> binaryEncoder.writeFields(writeBinaryHeaderOnce(output), batch, position));
       return;
     }
-    writeLine(
-        writer,
-        index -> {
-          DataType type = columns.get(index).type();
-          Object value = Vectors.getValue(batch.getColumn(index), type, position);
-          return value == null ? null : ValueText.format(value, type, zone);
-        },
-        isAlwaysQuoted);
+    writer.writeRowMessage('d', output -> writeLine(output, batch, position, isAlwaysQuoted));
   }
 
   void writeEnd(BackendWriter writer) {
@@ -101,59 +137,73 @@ final class CopyEncoder {
     return output;
   }
 
-  private void writeLine(
-      BackendWriter writer, IntFunction<@Nullable String> values, boolean[] isQuoted) {
-    writer.writeRowMessage(
-        'd',
-        output -> {
-          for (int index = 0; index < columns.size(); index++) {
-            String text = values.apply(index);
-            if (text == null) {
-              ByteBufUtil.writeUtf8(output, options.nullText());
-            } else if (options.format() == CopyFormat.CSV) {
-              writeCsvValue(output, text, isQuoted[index]);
-            } else {
-              writeTextValue(output, text);
-            }
-            output.writeByte(index == columns.size() - 1 ? '\n' : options.delimiter());
-          }
-        });
-  }
-
-  private void writeTextValue(ByteBuf output, String text) {
-    for (byte value : text.getBytes(StandardCharsets.UTF_8)) {
-      int escapeIndex =
-          value > '\r' && value != '\\' ? -1 : ESCAPED_CHARACTERS.indexOf(value & 0xFF);
-      if (escapeIndex >= 0 || value == options.delimiter()) {
-        output.writeByte('\\');
+  private void writeLine(ByteBuf output, ResultBatch batch, int position, boolean[] isQuoted) {
+    byte delimiter = (byte) options.delimiter();
+    int end = output.writerIndex();
+    for (int index = 0; index < isQuoted.length; index++) {
+      TextColumn column = batch.textColumns()[index];
+      int start = end;
+      if (column.isNull(position)) {
+        System.arraycopy(
+            nullText,
+            0,
+            TextColumn.reserveBytes(output, start, nullText.length + 1),
+            start,
+            nullText.length);
+        end += nullText.length;
+      } else {
+        end = column.writeValue(position, output, start);
+        if (isQuoted[index]
+            || (!(hasPlainNumbers && column.isLongBacked())
+                && hasSyntax(output.array(), start, end))) {
+          end = escapeValue(output, start, end);
+        }
       }
-      output.writeByte(escapeIndex >= 0 ? ESCAPE_LETTERS.charAt(escapeIndex) : value);
+      output.array()[end++] = index == isQuoted.length - 1 ? (byte) '\n' : delimiter;
     }
+    output.writerIndex(end);
   }
 
-  private void writeCsvValue(ByteBuf output, String text, boolean isQuoted) {
-    // A line of only a backslash and a period would end COPY FROM.
-    if (!isQuoted
-        && !text.equals(options.nullText())
-        && !(columns.size() == 1 && text.equals("\\."))
-        && !hasCsvSyntax(text)) {
-      ByteBufUtil.writeUtf8(output, text);
-      return;
-    }
-    output.writeByte(options.quote());
-    for (byte value : text.getBytes(StandardCharsets.UTF_8)) {
-      if (value == options.quote() || value == options.escape()) {
-        output.writeByte(options.escape());
+  private boolean hasSyntax(byte[] text, int start, int end) {
+    for (int offset = start; offset < end; offset++) {
+      if (isSyntaxByte[text[offset] & 0xFF]) {
+        return true;
       }
-      output.writeByte(value);
     }
-    output.writeByte(options.quote());
+    return isCsv
+        && (Arrays.equals(text, start, end, nullText, 0, nullText.length)
+            || (columns.size() == 1
+                && Arrays.equals(text, start, end, END_MARKER, 0, END_MARKER.length)));
   }
 
-  private boolean hasCsvSyntax(String text) {
-    return text.indexOf(options.delimiter()) >= 0
-        || text.indexOf(options.quote()) >= 0
-        || text.indexOf('\n') >= 0
-        || text.indexOf('\r') >= 0;
+  /**
+   * Adds escapes, and in CSV quotes, to a value in place. Returns as {@link TextColumn#writeValue}
+   * does.
+   */
+  private int escapeValue(ByteBuf output, int start, int end) {
+    int addedBytes = isCsv ? 2 : 0;
+    byte[] text = output.array();
+    for (int offset = start; offset < end; offset++) {
+      addedBytes += escapedBytes[text[offset] & 0xFF] != 0 ? 1 : 0;
+    }
+    text = TextColumn.reserveBytes(output, end, addedBytes + 1);
+    int target = end + addedBytes;
+    if (isCsv) {
+      text[--target] = (byte) options.quote();
+    }
+    byte escape = (byte) (isCsv ? options.escape() : '\\');
+    for (int offset = end - 1; offset >= start; offset--) {
+      byte escaped = escapedBytes[text[offset] & 0xFF];
+      if (escaped == 0) {
+        text[--target] = text[offset];
+      } else {
+        text[--target] = escaped;
+        text[--target] = escape;
+      }
+    }
+    if (isCsv) {
+      text[start] = (byte) options.quote();
+    }
+    return end + addedBytes;
   }
 }

@@ -1,8 +1,10 @@
 package io.loglake.server.postgres;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.memory.Batches;
@@ -23,12 +25,14 @@ final class Portal implements AutoCloseable {
 
   private final RowEncoder encoder;
   private final @Nullable CopyEncoder copyEncoder;
+  private final List<DataType> types;
+  private final ZoneId zone;
   private final long planningBytes;
   private final Executor releaseExecutor;
   private List<@Nullable Object> parameters;
   private @Nullable LogLakeException failure;
   private SqlSession.@Nullable Result result;
-  private @Nullable Batch batch;
+  private @Nullable ResultBatch batch;
   private int position;
   private boolean isClosed;
   private boolean isExhausted;
@@ -50,6 +54,11 @@ final class Portal implements AutoCloseable {
     this.parameters = parameters;
     this.encoder = new RowEncoder(query.getColumns(), isBinary, zone);
     SqlSession.Statement statement = query.statement();
+    this.zone = zone;
+    types =
+        statement == null
+            ? List.of()
+            : Lists.transform(statement.getColumns(), SqlSession.ResultColumn::type);
     copyEncoder =
         statement != null && statement.getPortalCommand() instanceof PortalCommand.CopyOut copy
             ? new CopyEncoder(copy, statement.getColumns(), zone)
@@ -102,7 +111,7 @@ final class Portal implements AutoCloseable {
         writer.writeMessage('s');
         return;
       }
-      if (batch == null || position == batch.rowCount()) {
+      if (batch == null || position == batch.getRowCount()) {
         readNextBatch();
         continue;
       }
@@ -150,17 +159,17 @@ final class Portal implements AutoCloseable {
       @Override
       public @Nullable Batch readBatch() {
         while (remainingCount > 0 && !isClosed) {
-          if (batch == null || position == batch.rowCount()) {
+          if (batch == null || position == batch.getRowCount()) {
             readNextBatch();
           } else if (skippedRowCount > 0) {
-            int rowCount = (int) Math.min(skippedRowCount, batch.rowCount() - position);
+            int rowCount = (int) Math.min(skippedRowCount, batch.getRowCount() - position);
             skippedRowCount -= rowCount;
             position += rowCount;
           } else {
-            int rowCount = (int) Math.min(remainingCount, batch.rowCount() - position);
+            int rowCount = (int) Math.min(remainingCount, batch.getRowCount() - position);
             remainingCount -= rowCount;
             position += rowCount;
-            return Batches.slice(batch, position - rowCount, rowCount);
+            return Batches.slice(batch.rows(), position - rowCount, rowCount);
           }
         }
         if (remainingCount > 0 && !isExhausted) {
@@ -183,7 +192,8 @@ final class Portal implements AutoCloseable {
   }
 
   private void readNextBatch() {
-    batch = startQuery().rows().readBatch();
+    Batch rows = startQuery().rows().readBatch();
+    batch = rows == null ? null : ResultBatch.create(rows, types, zone);
     position = 0;
     if (batch == null) {
       isExhausted = true;

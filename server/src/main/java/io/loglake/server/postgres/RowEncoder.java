@@ -1,14 +1,11 @@
 package io.loglake.server.postgres;
 
-import com.fasterxml.jackson.core.io.NumberOutput;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.PostgresType;
 import io.loglake.core.type.TypeKind;
-import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
-import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.value.Interval;
 import io.loglake.engine.value.Numbers;
@@ -17,8 +14,10 @@ import io.loglake.engine.value.ValueText;
 import io.loglake.sql.SqlSession;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
+import java.nio.ByteOrder;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
@@ -27,12 +26,12 @@ import org.jspecify.annotations.Nullable;
 /** Writes a result's RowDescription and DataRow messages, each column in text or binary format. */
 final class RowEncoder {
 
-  private static final int MAX_INTEGER_LENGTH = Long.toString(Long.MIN_VALUE).length();
+  private static final VarHandle LENGTHS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private final List<SqlSession.ResultColumn> columns;
   private final boolean[] isBinary;
   private final ZoneId zone;
-  private final byte[] digits = new byte[MAX_INTEGER_LENGTH];
 
   RowEncoder(List<SqlSession.ResultColumn> columns, boolean[] isBinary, ZoneId zone) {
     this.zone = zone;
@@ -63,51 +62,51 @@ final class RowEncoder {
         });
   }
 
-  void writeRow(BackendWriter writer, Batch batch, int position) {
+  void writeRow(BackendWriter writer, ResultBatch batch, int position) {
     writer.writeRowMessage('D', output -> writeFields(output, batch, position));
   }
 
   /** Writes the field count and the fields, which is also a row of binary COPY. */
-  void writeFields(ByteBuf output, Batch batch, int position) {
-    output.writeShort(columns.size());
-    for (int index = 0; index < columns.size(); index++) {
-      ColumnVector vector = batch.getColumn(index);
-      DataType type = columns.get(index).type();
-      boolean isVerbatim = isBinary[index] || type.kind() == TypeKind.VARCHAR;
-      if (vector.isNull(position)) {
-        output.writeInt(-1);
-      } else if (type.domain() != null) {
-        writeValue(output, Vectors.getValue(vector, type, position), type, isBinary[index]);
-      } else if (vector instanceof DictionaryVector encoded && isVerbatim) {
-        copyValue(output, encoded.dictionary(), encoded.codes()[position]);
-      } else if (vector instanceof BytesVector bytes && isVerbatim) {
-        copyValue(output, bytes, position);
-      } else if (vector instanceof LongVector longs
-          && !isBinary[index]
-          && (type.kind() == TypeKind.BIGINT || type.kind() == TypeKind.INTEGER)) {
-        int length = NumberOutput.outputLong(longs.values()[position], digits, 0);
-        output.writeInt(length).writeBytes(digits, 0, length);
+  void writeFields(ByteBuf output, ResultBatch batch, int position) {
+    int end = output.writeShort(isBinary.length).writerIndex();
+    for (int index = 0; index < isBinary.length; index++) {
+      TextColumn column = batch.textColumns()[index];
+      TextColumn.reserveBytes(output, end, Integer.BYTES);
+      int start = end + Integer.BYTES;
+      boolean isNull = column.isNull(position);
+      if (isNull) {
+        end = start;
+      } else if (isBinary[index]) {
+        writeBinaryField(
+            output.writerIndex(start),
+            batch.rows().getColumn(index),
+            columns.get(index).type(),
+            position);
+        end = output.writerIndex();
       } else {
-        writeValue(output, Vectors.getValue(vector, type, position), type, isBinary[index]);
+        end = column.writeValue(position, output, start);
       }
+      LENGTHS.set(output.array(), start - Integer.BYTES, isNull ? -1 : end - start);
+    }
+    output.writerIndex(end);
+  }
+
+  private void writeBinaryField(ByteBuf output, ColumnVector vector, DataType type, int position) {
+    if (vector instanceof DictionaryVector encoded) {
+      writeBinaryField(output, encoded.dictionary(), type, encoded.codes()[position]);
+    } else if (vector instanceof BytesVector bytes && type.domain() == null) {
+      output.writeBytes(bytes.bytes(), bytes.offsets()[position], bytes.getLength(position));
+    } else {
+      writeBinaryValue(
+          output, Objects.requireNonNull(Vectors.getValue(vector, type, position)), type);
     }
   }
 
-  private static void copyValue(ByteBuf output, BytesVector vector, int position) {
-    int length = vector.getLength(position);
-    output.writeInt(length).writeBytes(vector.bytes(), vector.offsets()[position], length);
-  }
-
-  private void writeValue(ByteBuf output, @Nullable Object value, DataType type, boolean isBinary) {
-    int start = output.writerIndex();
-    output.writeInt(-1);
+  private void writeBinaryElement(ByteBuf output, @Nullable Object value, DataType type) {
+    int start = output.writeInt(-1).writerIndex();
     if (value != null) {
-      if (isBinary) {
-        writeBinaryValue(output, value, type);
-      } else {
-        output.writeBytes(ValueText.format(value, type, zone).getBytes(StandardCharsets.UTF_8));
-      }
-      output.setInt(start, output.writerIndex() - start - 4);
+      writeBinaryValue(output, value, type);
+      output.setInt(start - Integer.BYTES, output.writerIndex() - start);
     }
   }
 
@@ -164,7 +163,7 @@ final class RowEncoder {
         if (!elements.isEmpty()) {
           output.writeInt(elements.size()).writeInt(1);
         }
-        elements.forEach(element -> writeValue(output, element, elementType, true));
+        elements.forEach(element -> writeBinaryElement(output, element, elementType));
       }
     }
   }
