@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class BatchCodec {
   private static final int FORMAT_VERSION = 1;
 
+  /** Up to this ratio, clearing an array costs less than hashing each row's code. */
+  private static final int MAX_DENSE_ENTRIES_PER_ROW = 16;
+
   private enum Tag {
     LONG,
     DOUBLE,
@@ -52,7 +55,12 @@ public final class BatchCodec {
 
   public static byte[] encode(List<Batch> batches) {
     ByteWriter writer = createWriter(batches.size());
-    batches.forEach(batch -> writeBatch(writer, batch));
+    for (int index = 0; index < batches.size(); index++) {
+      if (index == 1) {
+        writer.ensureRemaining(estimateRemainingBytes(batches, writer.getSizeBytes()));
+      }
+      writeBatch(writer, batches.get(index));
+    }
     return writer.toByteArray();
   }
 
@@ -73,6 +81,13 @@ public final class BatchCodec {
       writeBatch(writer, batches.get(index));
     }
     return writer.getSizeBytes() <= maxBytes ? writer.toByteArray() : null;
+  }
+
+  /** Extrapolates from the first batch, with a margin, so that a large buffer need not grow. */
+  private static int estimateRemainingBytes(List<Batch> batches, long firstBatchBytes) {
+    double ratio =
+        Math.min(1, 1.1 * firstBatchBytes / Math.max(1, batches.getFirst().getSizeBytes()));
+    return (int) (ratio * batches.stream().skip(1).mapToLong(Batch::getSizeBytes).sum());
   }
 
   private static ByteWriter createWriter(int batchCount) {
@@ -187,9 +202,41 @@ public final class BatchCodec {
   }
 
   private static void writeDictionary(ByteWriter writer, DictionaryVector vector, int size) {
-    Int2IntOpenHashMap newCodes =
-        new Int2IntOpenHashMap(Math.min(size, vector.dictionary().size()));
     IntArrayList usedCodes = new IntArrayList();
+    long[] codes =
+        vector.dictionary().size() <= (long) MAX_DENSE_ENTRIES_PER_ROW * size
+            ? renumberDenseCodes(vector, size, usedCodes)
+            : renumberSparseCodes(vector, size, usedCodes);
+    writer.writeByte(Tag.DICTIONARY.ordinal());
+    writer.writePackedLongs(codes, size);
+    writer.writeVarLong(usedCodes.size());
+    writeVector(
+        writer,
+        vector.dictionary().gather(usedCodes.elements(), usedCodes.size()),
+        usedCodes.size());
+  }
+
+  /** Returns each row's index in {@code usedCodes}, to which it adds the codes as they occur. */
+  private static long[] renumberDenseCodes(
+      DictionaryVector vector, int size, IntArrayList usedCodes) {
+    // An element is 1 more than the new code, or 0.
+    int[] newCodes = new int[vector.dictionary().size()];
+    long[] codes = new long[size];
+    for (int position = 0; position < size; position++) {
+      int code = vector.codes()[position];
+      if (code >= 0 && newCodes[code] == 0) {
+        usedCodes.add(code);
+        newCodes[code] = usedCodes.size();
+      }
+      codes[position] = code < 0 ? -1 : newCodes[code] - 1;
+    }
+    return codes;
+  }
+
+  /** As {@link #renumberDenseCodes}, for a dictionary that is far larger than the vector. */
+  private static long[] renumberSparseCodes(
+      DictionaryVector vector, int size, IntArrayList usedCodes) {
+    Int2IntOpenHashMap newCodes = new Int2IntOpenHashMap(size);
     long[] codes = new long[size];
     for (int position = 0; position < size; position++) {
       int code = vector.codes()[position];
@@ -200,13 +247,7 @@ public final class BatchCodec {
       }
       codes[position] = newCode;
     }
-    writer.writeByte(Tag.DICTIONARY.ordinal());
-    writer.writePackedLongs(codes, size);
-    writer.writeVarLong(usedCodes.size());
-    writeVector(
-        writer,
-        vector.dictionary().gather(usedCodes.elements(), usedCodes.size()),
-        usedCodes.size());
+    return codes;
   }
 
   private static void writeOffsets(ByteWriter writer, int[] offsets, int size) {

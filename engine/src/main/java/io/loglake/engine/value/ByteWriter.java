@@ -78,7 +78,7 @@ public final class ByteWriter {
     return Arrays.copyOf(bytes, size);
   }
 
-  private void ensureRemaining(int length) {
+  void ensureRemaining(int length) {
     if (length > bytes.length - size) {
       bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, length), 2 * bytes.length));
     }

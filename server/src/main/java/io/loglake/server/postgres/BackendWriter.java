@@ -170,7 +170,7 @@ final class BackendWriter {
     if (isFull()) {
       flushWithBackpressure();
       // More rows are likely to follow, and growing a buffer copies it.
-      nextBufferBytes = 2 * FLUSH_BYTES;
+      nextBufferBytes = FLUSH_BYTES + FLUSH_BYTES / 8;
     }
   }
 
