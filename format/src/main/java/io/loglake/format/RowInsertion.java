@@ -36,6 +36,9 @@ public final class RowInsertion implements AutoCloseable {
 
   private static final long ROWS_PER_ID = 1L << ROW_INDEX_BITS;
 
+  /** Past this many files, a buffer makes only one, because a commit's size is limited. */
+  private static final int MAX_SPLIT_FILE_COUNT = 512;
+
   private final ObjectStore store;
   private final LongSupplier idReserver;
   private final Supplier<String> pathAllocator;
@@ -169,7 +172,8 @@ public final class RowInsertion implements AutoCloseable {
       long batchBytes = Math.max(flatBytes, batch.getSizeBytes());
       if (bufferedBytes + batchBytes > resources.bufferBytes && !batches.isEmpty()) {
         List<Batch> rows = takeBatches();
-        tasks.submitTask(() -> storeFiles(rows));
+        boolean splitsDays = maySplitDays();
+        tasks.submitTask(() -> storeFiles(rows, splitsDays));
       }
       batches.add(assignSourcePositions(batch));
       bufferedBytes += batchBytes;
@@ -177,10 +181,15 @@ public final class RowInsertion implements AutoCloseable {
 
     /** The last rows are stored on the calling thread, so a small insertion starts no other. */
     List<DataFile> finishFiles() {
-      List<DataFile> lastFiles = batches.isEmpty() ? List.of() : storeFiles(takeBatches());
+      List<DataFile> lastFiles =
+          batches.isEmpty() ? List.of() : storeFiles(takeBatches(), maySplitDays());
       tasks.awaitResults();
       files.addAll(lastFiles);
       return List.copyOf(files);
+    }
+
+    private boolean maySplitDays() {
+      return files.size() < MAX_SPLIT_FILE_COUNT;
     }
 
     private List<Batch> takeBatches() {
@@ -191,11 +200,11 @@ public final class RowInsertion implements AutoCloseable {
     }
 
     /** Thread-safe. */
-    private List<DataFile> storeFiles(List<Batch> rows) {
+    private List<DataFile> storeFiles(List<Batch> rows, boolean splitsDays) {
+      long[] boundaries =
+          splitsDays ? InsertionBoundaries.computeBoundaries(schema, rows) : new long[0];
       List<CompletableFuture<DataFile>> uploads = new ArrayList<>();
-      for (List<Batch> partition :
-          DayPartitioner.partitionRows(
-              schema, rows, InsertionBoundaries.computeBoundaries(schema, rows))) {
+      for (List<Batch> partition : DayPartitioner.partitionRows(schema, rows, boundaries)) {
         String path = BucketPaths.addBuckets(pathAllocator.get(), BucketRange.ALL);
         EncodedFile encoded = DataFileWriter.writeFile(schema, 0, path, partition);
         uploads.add(store.writeObject(path, encoded.content()).thenApply(_ -> encoded.file()));

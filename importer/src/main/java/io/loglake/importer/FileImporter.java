@@ -227,7 +227,8 @@ public final class FileImporter {
             history.getTable().getDefinition(),
             history::requireCurrentStates,
             partDuration,
-            savedRows)) {
+            savedRows,
+            reporter)) {
       for (String key : filesByKey.keySet()) {
         List<ImportFile> copies = filesByKey.get(key);
         ImportHistory.Entry entry =

@@ -1,6 +1,8 @@
 package io.loglake.importer;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CompactionBacklog;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableDefinition;
@@ -21,6 +23,7 @@ final class ImportAttempt implements AutoCloseable {
   private final Consumer<DefinitionBatch> precondition;
   private final Duration partDuration;
   private final SavedRowCounter savedRows;
+  private final ImportReporter reporter;
   private ImportPart part;
 
   ImportAttempt(
@@ -29,7 +32,9 @@ final class ImportAttempt implements AutoCloseable {
       TableDefinition table,
       Consumer<DefinitionBatch> precondition,
       Duration partDuration,
-      SavedRowCounter savedRows) {
+      SavedRowCounter savedRows,
+      ImportReporter reporter) {
+    this.reporter = reporter;
     this.catalog = catalog;
     this.store = store;
     this.table = table;
@@ -107,6 +112,12 @@ final class ImportAttempt implements AutoCloseable {
       if (part.isFull(partDuration)) {
         addProgress();
         commitPart();
+        double slowdownFactor = CompactionBacklog.getSlowdownFactor(catalog, table.tableId());
+        if (slowdownFactor > 1) {
+          reporter.reportOnce("Slowing down while compaction is behind");
+          Uninterruptibles.sleepUninterruptibly(
+              Duration.ofMillis((long) ((slowdownFactor - 1) * partDuration.toMillis())));
+        }
       }
       return part;
     }

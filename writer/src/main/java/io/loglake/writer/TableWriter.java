@@ -1,7 +1,5 @@
 package io.loglake.writer;
 
-import com.google.common.primitives.Doubles;
-import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.CompactionBacklog;
 import io.loglake.catalog.TableOptions;
@@ -32,7 +30,6 @@ final class TableWriter implements AutoCloseable {
   private static final Duration IDLE_LINGER = Duration.ofMillis(700);
 
   private static final long MAX_REPLICA_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final double MAX_SLOWDOWN_FACTOR = 50;
 
   private final WriterContext context;
   private final TableDefinition table;
@@ -102,7 +99,7 @@ final class TableWriter implements AutoCloseable {
         .flatMap(group -> group.getTasks().stream())
         .filter(task -> stoppedPartitions.contains(task.share.partition()))
         .forEach(PartitionTask::invalidateSession);
-    double slowdownFactor = getSlowdownFactor();
+    double slowdownFactor = CompactionBacklog.getSlowdownFactor(context.catalog(), table.tableId());
     getGroups().forEach(group -> group.runMaintenance(slowdownFactor));
   }
 
@@ -194,14 +191,6 @@ final class TableWriter implements AutoCloseable {
       }
     }
     aheadSinceNanos.keySet().retainAll(aheadSessions);
-  }
-
-  /** Compaction publishes its backlog as a multiple of what it tolerates. */
-  private double getSlowdownFactor() {
-    String key = CompactionBacklog.getKey(table.tableId());
-    Catalog.Property property = context.catalog().getProperties(key).get(key);
-    Double backlog = property == null ? null : Doubles.tryParse(property.value());
-    return backlog == null ? 1 : Math.clamp(Math.pow(backlog, 4), 1, MAX_SLOWDOWN_FACTOR);
   }
 
   private static boolean allowsCompactedTopic(TableDefinition definition) {

@@ -5,6 +5,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.VectorBuilder;
+import io.loglake.engine.value.JsonObjects;
 import io.loglake.engine.value.Numbers;
 import io.loglake.engine.value.Timestamps;
 import io.loglake.engine.value.ValueText;
@@ -16,6 +17,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the fields of COPY data as a cast does, except that it rounds no decimal unasked. */
@@ -49,9 +51,21 @@ final class CopyValueParser {
       builder.appendLong(
           convertDecimal(
               (BigDecimal) ValueText.parse(decodeText(bytes, start, end), DataType.NUMERIC), type));
+    } else if (type.kind() == TypeKind.MAP) {
+      builder.appendValue(parseMap(decodeText(bytes, start, end)));
     } else if (!tryAppendInteger(builder, type, bytes, start, end)) {
       builder.appendValue(ValueText.parse(decodeText(bytes, start, end), type, zone));
     }
+  }
+
+  private static Map<String, @Nullable String> parseMap(String text) {
+    Map<String, @Nullable String> entries = JsonObjects.parseObject(text);
+    if (text.indexOf('\\') >= 0
+        && !StandardCharsets.UTF_8.newEncoder().canEncode(entries.toString())) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_TEXT_REPRESENTATION, "the JSON text has an unpaired surrogate");
+    }
+    return entries;
   }
 
   /** Handles digits with an optional minus sign. */
