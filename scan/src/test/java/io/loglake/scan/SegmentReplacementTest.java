@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.cache.ShardView;
 import io.loglake.cache.TableCache;
+import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableChange.Operation;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.Plans.Measure;
@@ -17,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The switch from the cached input of a compaction to its output. */
+/** The loads and index builds that run beside scans, as for the output of a compaction. */
 class SegmentReplacementTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final Shard SHARD = Shard.of(BucketRange.ALL);
@@ -75,10 +79,48 @@ class SegmentReplacementTest {
     compactAndMaintain();
 
     assertThat(getView().hasReplacedFiles()).isFalse();
-    long warmBytes = measureViewBytes();
+    long warmBytes = measureViewBytes(SHARD);
     assertThat(runReports(10)).isEqualTo(expectedRows);
     // Indexes are 39% of the bytes. Only some time bounds need the 2 KB bitmap of tied runs.
-    assertThat(measureViewBytes()).isBetween(warmBytes, warmBytes + 4096);
+    assertThat(measureViewBytes(SHARD)).isBetween(warmBytes, warmBytes + 4096);
+  }
+
+  @Test
+  void buildsTheIndexesOfScannedShardsBeforeAStandbyIsWarm() {
+    Shard owned = Shard.of(new BucketRange(0, 4096));
+    Shard standby = Shard.of(new BucketRange(4096, Buckets.BUCKET_COUNT));
+    var inputs = table.getSnapshot().files();
+    table.commitChange(
+        Operation.COMPACT, List.of(table.writeFile(2, table.readRows(inputs, SHARD))), inputs);
+    runReports(30, owned);
+
+    table.service.setOwnedShards(table.getSnapshot(), List.of(owned, standby), List.of(standby));
+    table.runMaintenance();
+
+    assertThat(table.service.isWarm()).isTrue();
+    long warmBytes = measureViewBytes(standby);
+    runReports(10, standby);
+    assertThat(measureViewBytes(standby)).isBetween(warmBytes, warmBytes + 4096);
+  }
+
+  /** A scan that is preempted while it holds load memory would block all others on their cores. */
+  @Test
+  void loadsRareColumnsOnAnotherThreadAndChargesTheScan() {
+    CompletableFuture<Thread> loadThread = new CompletableFuture<>();
+
+    getCache()
+        .getLoader()
+        .loadRareColumns(
+            getView().getFileSets().getFirst().getSegments().getFirst(),
+            BlockKey.Structure.RUNS,
+            List.of(),
+            (_, _) -> loadThread.complete(Thread.currentThread()))
+        .join()
+        .releaseBlocks();
+
+    assertThat(loadThread)
+        .succeedsWithin(Duration.ofMinutes(1))
+        .isNotSameAs(Thread.currentThread());
   }
 
   @Test
@@ -121,19 +163,23 @@ class SegmentReplacementTest {
 
   /** Returns the results of the last round. */
   private List<Map<List<Object>, Long>> runReports(int roundCount) {
+    return runReports(roundCount, SHARD);
+  }
+
+  private List<Map<List<Object>, Long>> runReports(int roundCount, Shard shard) {
     return IntStream.range(0, roundCount)
         .mapToObj(
             _ ->
                 reports.stream()
-                    .map(plan -> table.execute(plan, table.getSnapshot(), List.of(SHARD)))
+                    .map(plan -> table.execute(plan, table.getSnapshot(), List.of(shard)))
                     .map(TestTable::countRows)
                     .toList())
         .toList()
         .getLast();
   }
 
-  private long measureViewBytes() {
-    return getView().getFileSets().stream()
+  private long measureViewBytes(Shard shard) {
+    return getCache().getView(table.getSnapshot(), shard).getFileSets().stream()
         .flatMap(set -> set.getSegments().stream())
         .mapToLong(segment -> segment.getBlocks().getSizeBytes())
         .sum();

@@ -46,6 +46,9 @@ public final class FileSet {
   /** Whether maintenance has warmed this set for the switch to the output of a compaction. */
   volatile boolean isReadyForSwitch;
 
+  /** Whether maintenance has built in this set the indexes that scans read in other shards. */
+  volatile boolean hasPrefetchedIndexes;
+
   volatile long lastUseMillis;
 
   /** The indexes of each file; empty until a search has opened the files. */

@@ -62,10 +62,10 @@ public final class IndexSources {
     return sourceByKey.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }
 
-  /** Builds in {@code newSet} the indexes that scans repeatedly read in {@code replacedSets}. */
-  void buildIndexesInUse(ShardCache shard, List<FileSet> replacedSets, FileSet newSet) {
+  /** Builds in {@code newSet} the indexes that scans repeatedly read in {@code scannedSets}. */
+  void buildIndexesInUse(ShardCache shard, List<FileSet> scannedSets, FileSet newSet) {
     Map<BlockKey, Float> scoreByKey = new HashMap<>();
-    replacedSets.stream()
+    scannedSets.stream()
         .flatMap(set -> set.segments.stream())
         .forEach(
             segment ->

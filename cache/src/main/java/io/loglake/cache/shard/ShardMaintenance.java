@@ -26,8 +26,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * One round of background work on a shard: it warms the columns in use, switches to the output of
- * compaction once that is warm, and merges small segments.
+ * One round of background work on a shard: it warms the columns and indexes in use, switches to the
+ * output of compaction once that is warm, and merges small segments.
  */
 public final class ShardMaintenance {
   /** Lets prefetched blocks displace those of one-off scans before any query has asked for them. */
@@ -74,7 +74,9 @@ public final class ShardMaintenance {
         List.<Runnable>of(
             this::switchToCompactedFiles,
             this::mergeSmallSets,
-            () -> shard.warmColumns = isOwned && warmOwnedSets() ? columns : List.of())) {
+            () ->
+                shard.warmColumns =
+                    isOwned && warmOwnedSets() && warmIndexes() ? columns : List.of())) {
       try {
         step.run();
       } catch (LogLakeException failure) {
@@ -159,8 +161,12 @@ public final class ShardMaintenance {
   }
 
   /** Queries build the indexes of a small or fresh set, which is soon replaced again. */
+  private static boolean isIndexedInBackground(FileSet set) {
+    return !set.isFresh() && set.estimatedRowCount >= SegmentLoader.SMALL_SEGMENT_ROWS;
+  }
+
   private void buildIndexesInUse(List<FileSet> replacedSets, FileSet newSet) {
-    if (!newSet.isFresh() && newSet.estimatedRowCount >= SegmentLoader.SMALL_SEGMENT_ROWS) {
+    if (isIndexedInBackground(newSet)) {
       table.getIndexSources().buildIndexesInUse(shard, replacedSets, newSet);
     }
   }
@@ -287,6 +293,46 @@ public final class ShardMaintenance {
       }
     }
     return true;
+  }
+
+  /**
+   * In a shard that no query reads, such as a standby, builds the indexes that scans read in the
+   * node's other shards for the same times, newest first and while memory is free. Returns false if
+   * a shard that was not yet warm needs another round.
+   */
+  private boolean warmIndexes() {
+    if (columns.isEmpty() || shard.hasRecentQuery()) {
+      return true;
+    }
+    boolean wasWarm = !shard.warmColumns.isEmpty();
+    long indexedRowCount = 0;
+    for (FileSet set : shard.listScannedSets()) {
+      if (set.hasPrefetchedIndexes
+          || !isIndexedInBackground(set)
+          || !set.segments.stream().allMatch(segment -> segment.isInMemory(columns))) {
+        continue;
+      }
+      if (indexedRowCount >= MAX_SEGMENTS_PER_ROUND * (long) table.getSegmentRows()) {
+        return wasWarm;
+      }
+      if (!table.getBlocks().hasFreeMemory() || (wasWarm && !tryAcquireBudget(List.of(set)))) {
+        break;
+      }
+      runThrottled(set.estimatedRowCount, () -> buildIndexesInUse(findQueriedSets(set), set));
+      set.hasPrefetchedIndexes = true;
+      indexedRowCount += set.estimatedRowCount;
+    }
+    return true;
+  }
+
+  /** Returns the cached sets of recently queried shards that overlap {@code set} in time. */
+  private List<FileSet> findQueriedSets(FileSet set) {
+    return findCachedSources(
+        set,
+        table.getShards().values().stream()
+            .filter(ShardCache::hasRecentQuery)
+            .flatMap(other -> other.listScannedSets().stream())
+            .toList());
   }
 
   private static List<Segment> listSegments(List<FileSet> sets) {
