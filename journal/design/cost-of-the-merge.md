@@ -85,7 +85,7 @@ That was the only run whose directory had not served the scans before. Guess, no
 
 - New 2 ran on a contended host. The other pairs lose 7% and 10% of the scans.
 - Ingest with compaction follows the rewrite count, which varies in both versions. Two rewrites: old 194k, new 192k and 185k. One: old 271k and 239k, new 266k.
-- The backlog takes 6.7 to 7.4 s in new and 4.6 to 6.2 s in old, at about equal CPU. This does not tell a fixed delay from a lower rate.
+- The backlog takes 6.7 to 7.4 s in new and 4.6 to 6.2 s in old, at about equal CPU. This does not tell a fixed delay from a lower rate; see [backlog-wall-time.md](backlog-wall-time.md).
 - The warm-up is only 60 s, so slower JIT compilation of the larger code may be part of the peak's gap. Nothing was profiled.
 
 ### The first seconds of a tiny table

@@ -47,6 +47,13 @@ So the planner still visits every table; skipping unchanged ones would save at m
 
 | Cost | Cause |
 |---|---|
-| 0.50 cores of each query node | `ShardOwnership` asked for every table whether all tables are warm. |
+| 0.50 cores of each query node | `ShardOwnership` asked for every table whether all tables are warm. It now asks once. |
 | 0.40 cores of the broker | Segment rolling visits every partition ten times a second. Half was a `statfs` call for each, which is now made once. |
 | 0.72 cores of the broker | Garbage collection. Not examined. |
+
+The first two were fixed as described, and not profiled again.
+
+## Faults
+
+100 quiet tables on three brokers received 6,000 records while a writer was killed, a broker was killed, and the other writer was paused for 40 s. The load average was above 100.
+Every table had each id once. The delay was 50.5 s at p99 and 61.8 s at most.
