@@ -1,6 +1,6 @@
 # Streamed scans
 
-Step 1 of issue 32.
+Steps 1 and 4 of issue 32. The sections up to "Tests" describe the first version, and the later ones its changes.
 
 ## Problem
 
@@ -109,38 +109,101 @@ the generic engine. `StreamingPathTest` has generated hot keys, 2M rows of one k
 8 MiB of query memory, and a dashboard that reloads nothing after long scans. Its hot-key cases pass
 with 30 seeds, and all three default seeds fail if `compactEvents` keeps a wrong chain start.
 
-## Remaining steps
+## Choosing the path
 
-Before landing:
+| Rule | Result |
+|---|---|
+| Stream a range over half of the memory tier (the first version) | Dropped unmeasured: it ignores the disk tier and repetition, and a cached row is 10 to 100 times cheaper. |
+| Compare streaming the range with loading its missing blocks, each divided by its recent requests if the cache would keep it (`PathSelector`, `ScanDemand`, `BlockCache.recordMiss`) | Under 3% of the CPU was streaming. Token index builds took 21%, and loads over 10%. |
+| Also count token indexes, map keys and file positions, and only the columns that an aggregate uses | No index build reached 2% of the CPU. |
 
-1. Run `scripts/test`, `bench peak` and `bench history`; none has been run. The choice lists the files
-   of every owned shard for each plan node and task once a table exceeds the threshold. Memoize it by
-   task, or it may slow the peak.
-2. The choice ignores what is cached, the disk tier and repetition, and guesses 2 bytes a column (8 for
-   doubles). A repeated range of 50 to 100% of the cache now streams at 15 to 40 ns instead of 1 to 5.
-   An underestimate (wide text or integers), or many funnels on different columns just under the
-   threshold, can still pin too much: use measured block sizes, and reserve pinned bytes or fall back to
-   streaming when the kernel gets `OVERLOADED`.
-3. A streamed scan fails if a file is unreachable, even if the cache has its rows; it lacks
-   `ScanTask.recoverFrom`. `REMOTE_BYTES` counts local reads too, and no metric counts streamed bytes.
-4. Hot keys are bounded only for a complete `window_funnel` without modes. Modes,
-   `window_funnel_times` and the partial states of time stripes keep about 32 bytes a step event.
-   No hot key has been run on a cluster. A hot bucket also holds one permit for all its intervals,
-   and permits ignore priorities.
-5. Add tests for the permits (cancellation, lookups beside 20 funnels), the id-column exception, joins
-   and added columns on this path, and a cluster test of L5. Run the query module's random tests with
-   `scan.streaming=always`. Add a changelog line.
+The wrong guess was that wide text costs the same on both paths. The third `LIKE` builds a token index of every segment that it reads, at
+five times the cost of streaming, however old the segment is.
 
-Speed:
+`bench history --scale 0.005 --scans 50` on one query node is a sixth of the default size. It finished 10.2 scans/s at 0.189 core-seconds with the
+second rule, and 33.6 (all that arrived) at 0.063 with the third. These are **single runs of 45 s at a load average of about 70**, in which the node got two cores. The second also
+had segments by day, the protection of the last day, streamed map keys and larger slices, so the rule's own gain is known only from the profiles. Its dashboard p99 was 10.8 s.
 
-6. Joins over a streamed scan use the engine's hash join instead of `CohortPath`, and a long cohort
-   subquery under a short scan still fills the cache. Run both sides slice by slice.
-7. Partition indexes are not used, so a scan of rare event types may be slower than the cached path's
-   file search. Map keys decode the whole map (use `MapPage`).
-8. With 1,350 files a slice has under one page a file, so pages are decoded several times. Not
-   measured. Daily files (step 2) remove this.
-9. After Zstandard, the profile has a `long` vector for each step (`LongVector.gather`, `mapCodes`)
-   and the grouping of events. One table from dictionary code to step mask would remove the first.
+Pinned bytes are not reserved: tasks on one shard pin the same blocks, so a reservation would count them many times and stream at the peak.
+A shard over half of the native memory streams, and a kernel that gets `OVERLOADED` starts again streamed, after its wait of 5 s.
+
+No scan reads some days from blocks and others from pages, because a key's state would have to pass between the kernels and the engine.
+A range that lacks under about a quarter of its rows, or one column, loads them instead. The choice took 6% of the scan threads' time on a tiny table,
+so a table that fits the cache now skips it; that gain was not measured.
+
+## Encodings
+
+Bytes and decoding ns for a value, by layout, on one level-2 file of `bench history`. Zstandard decodes one match for each plain integer.
+
+| Column | Plain | Aligned deltas | Packed deltas |
+|---|---|---|---|
+| `event_time` | 2.23; 12.7 | 2.38; 6.8 | 2.84; 3.4 to 5.2 |
+| `item_id` | 2.72; 15.7 | 3.15; 9.5 | 3.11; 2.0 |
+| `duration_ms` | 1.66; 6.2 | 1.73; 4.8 | 1.75; 2.0 |
+| `user_id` | 0.14; 1.3 | 0.25; 4.9 | 0.26; 5.8 |
+| `campaign_id` | 0.09; 2.3 | 0.15; 4.3 | 0.29; 3.9 |
+
+The writer chose by size alone. In daily files it now counts plain bytes 1.15 times, and 1.4 times in the time column. One weight of 1.4 would
+also have grown `event_id`, which no scan reads. A row takes **31.93 bytes instead of 30.92**. Lower levels are unchanged, and so are ingest and the peak.
+Other codecs and page sizes were not tried.
+
+## Each change's gain
+
+`StreamingBenchmark`: 6.1M rows in 7 daily files, thread CPU ns a row, the median of each JVM. A column reverts one change of dc1097c5. The variants ran
+in turn, four at a time, **at a load average of about 120**, where decoding a column took about twice the time of the roofline table. The third round was cut short by a timeout.
+
+| Scan | All changes | Without fast encodings | Without `DictionaryTestNode` and bulk events | Without map keys | Without those and lazy conjuncts | Without any |
+|---|---|---|---|---|---|---|
+| Funnel from `impression` | 48, 47, 53 | 62, 64, 64 | 61, 67, 59 | 50, 53, 51 | 52, 58, 49 | 70, 84 |
+| from `item_view` | 32, 29, 33 | 42, 48, 41 | 39, 42, 39 | 31, 32, 31 | 33, 35, 27 | 52, 58 |
+| from `add_to_cart` | 26, 23, 27 | 37, 42, 36 | 30, 35, 31 | 25, 28, 24 | 23, 28 | 38, 46 |
+| Top campaigns | 25, 25, 28 | 28, 30, 22 | 25, 29, 24 | 23, 30, 25 | 22, 28 | 24, 31 |
+| One channel | 24, 21, 26 | 22, 29, 26 | 26, 31, 22 | 22, 27, 20 | 18, 26 | 28, 32 |
+| Three campaigns | 13, 13, 16 | 14, 17, 13 | 15, 16, 16 | 15, 18, 15 | 22, 25 | 25, 24 |
+| Three items | 27, 30, 30 | 42, 52, 37 | 25, 32, 29 | 24, 32, 29 | 32, 40 | 50, 55 |
+| A map value | 37, 36, 40 | 35, 40, 40 | 41, 44 | 62, 69 | 61, 71 | 68, 59 |
+| `LIKE` on `url` | 95, 91, 86 | 100, 101, 99 | 99, 101 | 97, 101 | 103, 108 | 95, 89 |
+
+Decoding alone took 4.8 ns for `event_time` (17.9 before), 6.7 for `event_type`, 3.6 for `user_id`, 2.7 for `campaign_id`, 1.4 for `amount` and 64 for `url`.
+So funnels are 1.7 to 3.3 times their roofline, top campaigns 3.4 and `LIKE` 1.3. DuckDB, minutes later on the same files, took 358, 126, 51 and 55 ns
+for the first, second, fourth and fifth scan: **0.13, 0.26, 0.49 and 0.44**, without LogLake's blob reads.
+
+Through SQL, 40 reference and varied shapes averaged 66 ns a row at a load average of 100, with a separate blob process; the first version took 97 on other files.
+Zstandard is now 26% of that profile, and nothing else has over 4.2%. Slices grew fourfold there, to decode fewer boundary pages twice; that was not measured alone.
+
+## Reading only a funnel's event types
+
+`-Dscan.splitTypes=true` writes a file for each day and each of the eight most frequent types, and one for the rest. A funnel gets only the files of its steps.
+
+| | Key first | Type first |
+|---|---|---|
+| Stored bytes a row | 31.9 | 35.6 |
+| Funnel from `impression`: ns; bytes read | 48, 47, 53; 3.9 | 40, 48; 2.0 |
+| from `item_view` | 32, 29, 33; 3.9 | 12, 12; 0.56 |
+| from `add_to_cart` | 26, 23, 27; 3.9 | 3.9, 4.1; 0.15 |
+| Top campaigns | 25, 25, 28; 0.37 | 28, 33; 1.3 |
+| One channel | 24, 21, 26; 1.1 | 21, 24; 1.5 |
+| Three campaigns | 13, 13, 16; 0.46 | 25, 27; 1.6 |
+| A map value | 37, 36, 40; 2.8 | 46, 46; 3.8 |
+
+**Key first stays.** Half of the reference funnels have `impression` and gain little, the commonest campaign report costs 1.8 times as much, a lookup or a cache load would read
+nine files for one, and the size exceeds the limit of 35 bytes. Copies of key and time for the other seven types, beside key-first files, were not built. They would add an estimated 1.8 bytes a row,
+and serve only funnels without `impression`, a condition or a group: under a fifth of the reference funnels.
+
+## Hot keys
+
+`compactEvents` bounded only `window_funnel` without modes. `FunnelChains` is already a state machine over sorted events, so a hot group now keeps one between
+intervals, in every mode and for step times. A funnel's cohort is inlined as a lookup, so that the funnel is directly over its scan.
+
+On dc1097c5, L5 answered in 11.3, 7.6 and 7.5 s, and 20 of 20 at once in 133 s. With `scan.streaming=always`, `RandomSchemaTest` passes, and `DistributedQueryTest` fails only its 16 assertions on the names of kernels.
+
+## Remaining work
+
+- Partial funnel states, which hot keys in time stripes send if their bounds differ, keep every step event, as on the cached path.
+- A streamed scan fails if a file is unreachable, even if the cache has that file's rows. The restart after `OVERLOADED` has no test.
+- Each `DISTINCT` argument besides the key, and a session funnel's first pass, streams the files again.
+- A top list of very many groups sends them all, where the kernel sends bounds.
+- The engine hashes keys that arrive sorted, and copies each batch. Aggregating by runs of a key might halve the campaign reports.
 
 ## Reproducing
 

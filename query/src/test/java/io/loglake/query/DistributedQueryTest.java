@@ -374,7 +374,15 @@ class DistributedQueryTest {
       throws InterruptedException {
     try (TestCluster smallCluster =
             createCluster(
-                directory, 2, Map.of("cache.memory_size", "2MiB", "cache.disk_size", "0"));
+                directory,
+                2,
+                Map.of(
+                    "cache.memory_size",
+                    "2MiB",
+                    "cache.disk_size",
+                    "0",
+                    "scan.streaming",
+                    "never"));
         ExecutorService clients = Executors.newCachedThreadPool()) {
       Map<String, List<String>> expectedRowsByQuery =
           Maps.toMap(
