@@ -37,6 +37,7 @@ One run each, on a busy machine.
 | L1: longest delay of the busy table; threads of a writer | | 10.7 s; 56 to 60 |
 
 The changes were not run apart. By arithmetic, one writer halves the level-0 files and the interval divides them by five, which is the measured 10.1 times.
+L3 over 18 minutes, which include one merge of each table, gave 219,000 objects a day and the same delays.
 Without the merge delay, every two files would add a third: 2,590,000 a day for 1,000 tables.
 
 `bench peak --scale 0.001 --quiet-tables 1000 --scan-clients 2 --lookups 10 --connections 30 --warmup 70s --duration 100s` on 11 nodes, with 16,000 partitions on one broker:
