@@ -476,7 +476,9 @@ public final class SegmentReader implements AutoCloseable {
           table.loader.requestLoad(segment, blockKey, columns, context.getPriority(), account, 1));
     }
     // A load is charged when it ends, so without a permit one user could start very many.
-    Runnable releasePermit = context.acquireLoadPermit();
+    // Every scan has small loads of fresh rows, which must not wait behind large ones.
+    Runnable releasePermit =
+        SegmentLoader.isSmall(segment) ? () -> {} : context.acquireLoadPermit();
     try {
       return awaitLoad(blockKey, table.loader.loadRareColumns(segment, blockKey, columns, account));
     } finally {

@@ -156,7 +156,7 @@ public final class SegmentLoader implements AutoCloseable {
 
   /**
    * Like {@link #requestLoad}, but loads only {@code columns}, ranks their blocks below all others
-   * and counts as a cost of the query.
+   * and counts as a cost of the query if the segment is large.
    */
   public CompletableFuture<Result> loadRareColumns(
       Segment segment, BlockKey blockKey, List<Column> columns, CpuAccount account) {
@@ -165,7 +165,7 @@ public final class SegmentLoader implements AutoCloseable {
     CompletableFuture<Result> result = new CompletableFuture<>();
     Runnable build =
         () -> runBuild(segment, SegmentReader.RARE_BLOCK_SCORE, action, firstLoadNanos, result);
-    submitBuild(segment, ReadPriority.SCAN, account, false, build);
+    submitBuild(segment, ReadPriority.SCAN, account, isSmall(segment), build);
     return result;
   }
 
@@ -332,7 +332,7 @@ public final class SegmentLoader implements AutoCloseable {
     return segment.isPartial() && isSmall(segment);
   }
 
-  private static boolean isSmall(Segment segment) {
+  public static boolean isSmall(Segment segment) {
     return segment.files.stream()
         .allMatch(
             file ->
