@@ -41,7 +41,9 @@ Single runs on a machine that others kept at a load of 50 to 150 on 32 cores, so
   **Wrong guess: shared passes**, which were off. The rule that came of it stays, because a pass waits for every member: new sessions join none on a busy node.
 - With both changes, the p99 of 10 s windows was 1.4 s before the heavy user, 3.2, 5.3, 4.4 and 3.2 s in its first 35 s, then 1.8, 1.4 and 1.2 s.
   **The first half minute misses the floor**, and lookups rose from 50 to 390 ms in it. The likely causes are compilation and collections, which no share covers; not profiled.
-- The earlier policy with 30 varied clients at that size: the others' p99 2.2x and 3.4x; varied p50 1.7 s, 20 unfinished. The new one was not run with varied clients.
+- The earlier policy with 30 varied clients at that size: the others' p99 2.2x and 3.4x; varied p50 1.7 s, 20 unfinished.
+- The new one, with a permit for every rare load: varied p50 8.8 s. The small loads of fresh rows waited behind large ones. Without a permit for those: 0.62 s, with 20 unfinished after a grace of 10 s (60 s for the earlier policy).
+  The others' p99 by 10 s windows went from 0.4 to 0.9 s before, to 3.2, 2.0 and 1.7 s, and then to 0.6 to 1.0 s. The report's 1.1x is too low, because its short normal phase includes the scans that the start of the varied clients delayed.
 
 Stages on a coordinator and pinned cache blocks count toward no share.
 
