@@ -271,6 +271,22 @@ public final class DataFileReader {
             });
   }
 
+  /**
+   * Returns {@code rows} without some in which {@code column} lacks one of {@code substrings}, even
+   * in another ASCII case. Without a text index it returns them all.
+   */
+  public CompletableFuture<List<RowRange>> restrictToSubstrings(
+      List<RowRange> rows, Column column, List<byte[]> substrings, ReadPriority priority) {
+    for (TextIndex index : getSecondaryIndexes().textIndexes()) {
+      if (index.fieldId() == column.fieldId() && !rows.isEmpty()) {
+        int[] bits = index.selectBits(substrings);
+        return readRanges(Arrays.stream(bits).mapToObj(index::locateGroup).toList(), priority)
+            .thenApply(groups -> decoder.decode(_ -> index.restrictRows(rows, bits, groups)));
+      }
+    }
+    return CompletableFuture.completedFuture(rows);
+  }
+
   /** Returns the time bounds of each page that has rows of {@code buckets}. */
   public CompletableFuture<List<TimeRange>> findPageTimes(
       BucketRange buckets, ReadPriority priority) {

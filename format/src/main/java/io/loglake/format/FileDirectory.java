@@ -118,11 +118,12 @@ record FileDirectory(
               new BucketRange(source.readVarInt(), source.readVarInt()),
               new TimeRange(source.readVarLong(), source.readVarLong())));
     }
-    boolean hasSecondaryIndexes =
-        source.getPosition() < PageCodec.getBlockContentBytes(tail, HEADER_BYTES, blockBytes);
+    long endPosition = PageCodec.getBlockContentBytes(tail, HEADER_BYTES, blockBytes);
     return new FileDirectory(
         chunks,
         segments,
-        hasSecondaryIndexes ? SecondaryIndexes.read(source) : SecondaryIndexes.NONE);
+        source.getPosition() < endPosition
+            ? SecondaryIndexes.read(source, endPosition)
+            : SecondaryIndexes.NONE);
   }
 }

@@ -19,8 +19,9 @@ public record SecondaryIndexes(
     int pageCount,
     long chunksEndOffset,
     List<PartitionIndex> partitionIndexes,
-    List<IdColumn> idColumns) {
-  static final SecondaryIndexes NONE = new SecondaryIndexes(0, 0, List.of(), List.of());
+    List<IdColumn> idColumns,
+    List<TextIndex> textIndexes) {
+  static final SecondaryIndexes NONE = new SecondaryIndexes(0, 0, List.of(), List.of(), List.of());
 
   /** A smaller file has too few pages to prune. */
   public static final int MIN_FILE_ROWS = 16_384;
@@ -32,6 +33,9 @@ public record SecondaryIndexes(
 
   /** The same for the partition indexes of a level-2 file, and again for its id indexes. */
   private static final double LEVEL_2_BUDGET = 0.03;
+
+  /** The same for its text indexes. */
+  private static final double TEXT_BUDGET = 0.02;
 
   /**
    * Appends the indexes that fit the budget to {@code sink}, which starts at {@code sinkOffset}.
@@ -71,16 +75,24 @@ public record SecondaryIndexes(
             IdIndexBuilder.buildColumn(columns, column, sinkLimit - sink.size(), appender));
       }
     }
+    List<TextIndex> textIndexes = new ArrayList<>();
+    sinkLimit = sink.size() + (level == 1 ? 0 : (long) (chunksEndOffset * TEXT_BUDGET));
+    for (Column column : candidates.reversed()) {
+      TextIndexBuilder.buildIndex(columns, column, sinkLimit - sink.size(), sink, sinkOffset)
+          .ifPresent(textIndexes::add);
+    }
     return new SecondaryIndexes(
-        columns.pages().size(), chunksEndOffset, partitionIndexes, idColumns);
+        columns.pages().size(), chunksEndOffset, partitionIndexes, idColumns, textIndexes);
   }
 
-  static SecondaryIndexes read(ByteSource source) {
+  /** The directory of an older file ends, at {@code endPosition}, before the text indexes. */
+  static SecondaryIndexes read(ByteSource source, long endPosition) {
     return new SecondaryIndexes(
         source.readVarInt(),
         source.readVarLong(),
         source.readList(PartitionIndex::read),
-        source.readList(IdColumn::read));
+        source.readList(IdColumn::read),
+        source.getPosition() < endPosition ? source.readList(TextIndex::read) : List.of());
   }
 
   void write(ByteSink sink) {
@@ -88,5 +100,6 @@ public record SecondaryIndexes(
     sink.writeVarLong(chunksEndOffset);
     sink.writeList(partitionIndexes, index -> index.write(sink));
     sink.writeList(idColumns, column -> column.write(sink));
+    sink.writeList(textIndexes, index -> index.write(sink));
   }
 }

@@ -47,7 +47,7 @@ record WrittenColumns(TableSchema schema, List<Chunks> columnChunks, List<RowRan
     return getChunks(column).pageReader.apply(page).decodeColumn(0, unused);
   }
 
-  private Chunks getChunks(Column column) {
+  Chunks getChunks(Column column) {
     return columnChunks.get(schema.getColumnIndex(column.fieldId()));
   }
 }

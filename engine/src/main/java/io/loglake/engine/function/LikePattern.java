@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A LIKE pattern that is matched on UTF-8 bytes. */
-final class LikePattern {
+public final class LikePattern {
   /** Stands for {@code _} in a segment; valid UTF-8 never contains this byte. */
   private static final byte ANY_CHARACTER = (byte) 0xFF;
 
@@ -19,6 +19,7 @@ final class LikePattern {
   private final byte[][] segments;
 
   private final boolean hasAnyCharacter;
+  private final List<String> literalRuns = new ArrayList<>();
 
   /** The longest run of literal bytes, which every match contains. */
   private byte[] requiredBytes = new byte[0];
@@ -65,6 +66,11 @@ final class LikePattern {
     hasAnyCharacter = hasUnderscore;
   }
 
+  /** Returns the texts between the wildcards of {@code pattern}, which has the default escape. */
+  public static List<String> listLiteralRuns(String pattern) {
+    return new LikePattern(pattern, PatternFunctions.DEFAULT_ESCAPE, false).literalRuns;
+  }
+
   /** Returns the code point of an ESCAPE clause, or -1 if it is empty. */
   static int parseEscape(String escape) {
     if (escape.codePointCount(0, escape.length()) > 1) {
@@ -74,6 +80,9 @@ final class LikePattern {
   }
 
   private void finishLiteralRun(ByteArrayOutputStream run) {
+    if (run.size() > 0) {
+      literalRuns.add(run.toString(StandardCharsets.UTF_8));
+    }
     if (run.size() > requiredBytes.length) {
       requiredBytes = run.toByteArray();
     }

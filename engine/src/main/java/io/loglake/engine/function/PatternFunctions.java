@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** LIKE, SIMILAR TO and regular expression functions. */
 final class PatternFunctions {
-  private static final String DEFAULT_ESCAPE = "\\";
+  static final String DEFAULT_ESCAPE = "\\";
 
   private PatternFunctions() {}
 

@@ -28,6 +28,7 @@ final class PageFetcher implements AutoCloseable {
   private final PageScan scan;
   private final ShardSlice slice;
   private final List<Column> storedColumns;
+  private final List<TextCondition> textConditions;
   private final QueryContext context;
   private final MemoryAccount memory;
   private final Iterator<DataFile> files;
@@ -44,6 +45,10 @@ final class PageFetcher implements AutoCloseable {
     this.storedColumns = storedColumns;
     this.scan = scan;
     this.slice = slice;
+    textConditions =
+        scan.conjuncts.stream()
+            .flatMap(conjunct -> TextCondition.extract(conjunct, scan.columns).stream())
+            .toList();
     context = scan.scope.context();
     memory = new MemoryAccount(context);
     files = slice.listFiles(scan.scope.snapshot()).iterator();
@@ -110,10 +115,17 @@ final class PageFetcher implements AutoCloseable {
     DataFile file = reader.getFile();
     int maxRowCount =
         Math.clamp(MAX_REQUEST_BYTES * file.rowCount() / file.sizeBytes(), 1, Integer.MAX_VALUE);
-    return reader
-        .findRowsByPageTimes(
-            slice.shard().buckets(), slice::overlapsTimes, FileReaders.INDEX_PRIORITY)
-        .thenApply(ranges -> partitionRows(reader, ranges, maxRowCount));
+    CompletableFuture<List<RowRange>> rows =
+        reader.findRowsByPageTimes(
+            slice.shard().buckets(), slice::overlapsTimes, FileReaders.INDEX_PRIORITY);
+    for (TextCondition text : textConditions) {
+      rows =
+          rows.thenCompose(
+              ranges ->
+                  reader.restrictToSubstrings(
+                      ranges, text.column(), text.substrings(), ReadPriority.SCAN));
+    }
+    return rows.thenApply(ranges -> partitionRows(reader, ranges, maxRowCount));
   }
 
   private static List<Request> partitionRows(
