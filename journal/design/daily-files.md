@@ -1,6 +1,6 @@
 # Daily files
 
-Unfinished; on the branch `wip-daily`. The remaining steps are at the end.
+The review and the remaining gaps are at the end. paced-merges.md has the pacing.
 
 ## Problem
 
@@ -92,16 +92,20 @@ The directory grew to 5.5 GB, twice the replicated table. The report said 69 fil
   and its larger target is 4 MiB, since a day of its table has 2.8 MB.
 - A hot key's 20 days give 24 or 25 files, not the 20 that the new test first expected. It allows two a day.
 
-## Remaining steps
+## Review
 
-1. Only the compaction module, `LayoutSimulationTest`, `ArchitectureTest`, `PruningTest` and `DifferentialTest` were run. Run all of `scripts/test`, L4 again, and the fault reproductions that involve compaction. Have the two changed tests above reviewed.
-2. Keep days apart in `ShardCache.packFiles` and `ShardMaintenance.planMerges`, above some least segment size. That trades full scans of small tables for one-day scans, so measure both.
-   It matters while a shard has under 2 million rows a day, which includes both one-machine sizes of `bench history`, or nearly so.
-3. Run `bench history` at full size and `bench peak`, alternating, three times. Measure the CPU and the heap of a split: `PartitionedWriter` copies every page that has one late row, and
-   its limit does not count the hash tables of 32 sets of dictionaries. Try a wide table on a 4 GiB writer. `bench peak` writes its own level-2 files, and those of late rows or across midnight are now split at its start.
-4. Upgrade a real e72d234 directory. The whole table is rewritten two or three times, paced only by the background slowdown (see the migration above), and replaced files stay until their snapshots expire, so it needs a check of free space.
-   The planner holds all those files meanwhile. An older writer ignores `MergeTask.timeBoundaries`, so during a rolling upgrade a split may repeat without effect.
-5. Pace level 3. A day merges at once, at 02:00 UTC, which is the evening peak in America, and the caches reload it. A job has up to 8 GiB; check it against the upload timeout under background slowdown.
-6. An unordered backfill of over 32 days takes four rewrites. Its last split could write level 3 directly.
-7. Gaps: expiry still rewrites sparse files of over eight days (at most 8 MiB a tree node); a day under 8 MiB is not local and stays in the planner's memory; level-3 files are not split after the
-   cluster more than triples, nor merged after `DELETE`; hot buckets are placed at random; an idle table still merges a day's small files after every insert.
+- **Tiny tables.** "Files of up to eight days are always split" gave a table of 2 MB with late rows four files, where `SmallFilesTest` allows two. A table now stays unsplit until the planner
+  has once seen it above 8 MiB. The flag is sticky because a merge adds indexes and a split removes them, so the current size could alternate around the limit.
+- **Free space.** Replaced files stay for an hour, so an unpaced migration needs three times the table. Jobs that only change the layout now wait for `ObjectStore.fetchSpareBytes`.
+  A group that waits is also kept from small-file merges, which would rewrite the same bytes without the check.
+- **Reloads.** The cache loaded every output of a compaction, cached input or not, which may explain the 20 to 35 s above. It now loads only outputs of cached inputs.
+- **Changed tests.** `convergesToTargetSizeWithTwoRewrites` is weaker than before: it allows one small file a day, and its level-1 files span 1 minute where real ones span up to 12 with late rows.
+  With 12 it gave 2.04 rewrites, a cost of midnights that is real but is spread over 24 hours instead of 4. `LayoutSimulationTest` no longer checks that late rows are separated; one day a file is stricter above level 1.
+
+## Remaining gaps
+
+- The CPU and heap of a split were not measured, nor a wide table on a 4 GiB writer. The limit of `PartitionedWriter` does not count the hash tables of 32 sets of dictionaries.
+- An unordered backfill of over 32 days takes four rewrites. Its last split could write level 3 directly.
+- Expiry still rewrites tiny tables and sparse files of over eight days (at most 8 MiB each). A day under 8 MiB is not local and stays in the planner's memory.
+- Level-3 files are not split after the cluster more than triples, nor merged after `DELETE`. Hot buckets are placed at random.
+- One blob node with under 15% free stops all layout changes, and the late rows of closed days then stay in small files.

@@ -34,7 +34,10 @@ public record SecondaryIndexes(
   /** The same for the partition indexes of a level-2 file, and again for its id indexes. */
   private static final double LEVEL_2_BUDGET = 0.03;
 
-  /** The same for its text indexes. */
+  /** A text index adds a fifth to the cost of writing, so only the files of closed days get one. */
+  private static final int TEXT_INDEX_LEVEL = 3;
+
+  /** The size limit of the text indexes over that of the column chunks. */
   private static final double TEXT_BUDGET = 0.02;
 
   /**
@@ -76,7 +79,8 @@ public record SecondaryIndexes(
       }
     }
     List<TextIndex> textIndexes = new ArrayList<>();
-    sinkLimit = sink.size() + (level == 1 ? 0 : (long) (chunksEndOffset * TEXT_BUDGET));
+    sinkLimit =
+        sink.size() + (level < TEXT_INDEX_LEVEL ? 0 : (long) (chunksEndOffset * TEXT_BUDGET));
     for (Column column : candidates.reversed()) {
       TextIndexBuilder.buildIndex(columns, column, sinkLimit - sink.size(), sink, sinkOffset)
           .ifPresent(textIndexes::add);

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Streamed text filters skip granules through the text index of level-2 files. */
+/** Streamed text filters skip granules through the text index of level-3 files. */
 class TextIndexTest {
   private static final int ROW_COUNT = 100_000;
   private static final Shard SHARD = Shard.of(new BucketRange(1000, 60_000));
@@ -64,7 +64,7 @@ class TextIndexTest {
     }
     Batch batch = Vectors.createBatch(SCHEMA.columns().stream().map(Column::type).toList(), rows);
     table.commitChange(
-        TableChange.Operation.APPEND, List.of(table.writeFile(2, List.of(batch))), List.of());
+        TableChange.Operation.APPEND, List.of(table.writeFile(3, List.of(batch))), List.of());
     shardRows = table.readRows(table.getSnapshot().files(), SHARD);
   }
 
