@@ -102,6 +102,12 @@ The directory grew to 5.5 GB, twice the replicated table. The report said 69 fil
 - **Changed tests.** `convergesToTargetSizeWithTwoRewrites` is weaker than before: it allows one small file a day, and its level-1 files span 1 minute where real ones span up to 12 with late rows.
   With 12 it gave 2.04 rewrites, a cost of midnights that is real but is spread over 24 hours instead of 4. `LayoutSimulationTest` no longer checks that late rows are separated; one day a file is stricter above level 1.
 
+## Upgrade of a directory of e72d234
+
+One run: 5 million unordered rows of six days, six blob nodes. e72d234 left three level-2 files of six days each (281 MiB). 18 s after the new version had started, they were 48 level-3 files (292 MiB),
+after two rewrites a row. Each eighth of the buckets was on the same three neighbors of the ring for all six days. All 37 answers meanwhile equaled DuckDB's: the first in 3.3 s, the others within 0.24 s.
+`loglake verify` passed. A retention of five days then dropped 16 files and wrote no row.
+
 ## Remaining gaps
 
 - The CPU and heap of a split were not measured, nor a wide table on a 4 GiB writer. The limit of `PartitionedWriter` does not count the hash tables of 32 sets of dictionaries.
