@@ -79,7 +79,9 @@ final class CohortPath {
       }
       scope.context().addCount(Counter.PATH_COHORT, 1);
       return new ReleasingStream(
-          execute(new ShardSource(leftScope, source.selector()), replaceJoin(node, replacement)),
+          execute(
+              new ShardSource(leftScope, source.selector(), source.usesKeyOrder()),
+              replaceJoin(node, replacement)),
           memory::close);
     } catch (LogLakeException failure) {
       memory.close();

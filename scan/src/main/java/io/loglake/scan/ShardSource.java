@@ -7,6 +7,7 @@ import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.PlanSource;
 import io.loglake.scan.aggregate.AggregatePath;
 import io.loglake.scan.funnel.FunnelPath;
+import io.loglake.scan.ordered.OrderedPath;
 import io.loglake.scan.rows.RowPath;
 import io.loglake.scan.streaming.PathSelector;
 import io.loglake.scan.streaming.StreamingPath;
@@ -14,9 +15,20 @@ import io.loglake.scan.task.ScanScope;
 import org.jspecify.annotations.Nullable;
 
 /** Offers each node of a plan to the scan paths. */
-record ShardSource(ScanScope scope, PathSelector selector) implements PlanSource {
+record ShardSource(ScanScope scope, PathSelector selector, boolean usesKeyOrder)
+    implements PlanSource {
+  ShardSource(ScanScope scope, PathSelector selector) {
+    this(scope, selector, scope.resources().usesKernels);
+  }
+
   @Override
   public @Nullable BatchStream tryOpen(PlanNode node) {
+    if (usesKeyOrder
+        && new OrderedPath(scope, selector, part -> new ShardSource(part, selector, false))
+                .tryOpen(node)
+            instanceof BatchStream rows) {
+      return rows;
+    }
     if (selector.trySelectStreaming(scope, node) instanceof StreamingPath path) {
       return tryOpenStreamed(path, node);
     }

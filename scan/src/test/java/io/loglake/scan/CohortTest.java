@@ -52,7 +52,8 @@ class CohortTest {
         assertThat(TestTable.countRows(actual))
             .as("plan=%s", plan)
             .isEqualTo(TestTable.countRows(TestTable.executeGeneric(plan, rows)));
-        assertThat(context.getCount(Counter.PATH_COHORT)).isPositive();
+        assertThat(context.getCount(Counter.PATH_COHORT) + context.getCount(Counter.PATH_KEY_ORDER))
+            .isPositive();
         assertThat(
                 TestTable.countRows(
                     table.execute(

@@ -4,6 +4,7 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.LongVector;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.plan.AggregateCall;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -16,6 +17,18 @@ public final class CallInput {
   public CallInput(AggregateCall call) {
     this.call = call;
     columns = AggregateRegistry.listInputColumns(call);
+  }
+
+  /** Returns the input columns that {@code calls} read. */
+  public static BitSet findColumns(List<AggregateCall> calls) {
+    BitSet columns = new BitSet();
+    for (AggregateCall call : calls) {
+      AggregateRegistry.listInputColumns(call).forEach(columns::set);
+      if (call.filterColumn() >= 0) {
+        columns.set(call.filterColumn());
+      }
+    }
+    return columns;
   }
 
   /** Adds row {@code i} of {@code batch} to group {@code groups[i]}. */

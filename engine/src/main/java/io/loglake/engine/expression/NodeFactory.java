@@ -51,7 +51,7 @@ public final class NodeFactory {
               ? new DictionaryTestNode(createNode(source), function)
               : new DictionaryNode(createNode(source), function, call.type());
         }
-        yield createCallNode(call, usesDictionaries);
+        yield createCallNode(UnboxedCalls.rewriteCall(call), usesDictionaries);
       }
     };
   }
@@ -126,6 +126,9 @@ public final class NodeFactory {
             .limit(isMembershipTest ? 1 : arguments.size())
             .map(argument -> createNode(argument, usesDictionaries))
             .toList();
+    if (ChoiceNode.canEvaluate(call)) {
+      return new ChoiceNode(operands.get(0), operands.get(1), operands.get(2));
+    }
     return switch (call.function()) {
       case "and", "or" -> new LogicalNode(operands, call.function().equals("or"));
       case "case", "coalesce" ->

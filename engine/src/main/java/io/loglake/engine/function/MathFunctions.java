@@ -4,6 +4,7 @@ import com.google.common.math.BigIntegerMath;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
+import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.value.Numbers;
 import io.loglake.engine.value.NumericMath;
 import io.loglake.engine.value.ValueText;
@@ -29,6 +30,7 @@ final class MathFunctions {
         RoundingMode.DOWN);
     addRounding(registry, "ceil ceiling", Math::ceil, RoundingMode.CEILING);
     addRounding(registry, "floor", Math::floor, RoundingMode.FLOOR);
+    addDecimalFloor(registry);
     addDouble(registry, "sign", value -> Double.isNaN(value) ? 0 : Math.signum(value) + 0.0);
     registry.addRows(
         "sign(numeric) numeric", row -> BigDecimal.valueOf(row.getNumeric(0).signum()));
@@ -160,6 +162,18 @@ final class MathFunctions {
           argument);
     }
     return result;
+  }
+
+  private static Kernel createDecimalFloor(Call call) {
+    long unit = Numbers.getPowerOfTen(Kernels.getArgumentType(call, 0).scale());
+    return Kernels.mapLongs(value -> Math.floorDiv(value, unit));
+  }
+
+  private static void addDecimalFloor(ScalarRegistry registry) {
+    registry.addGeneric(
+        "floor_to_bigint",
+        ScalarRegistry.acceptAnyTypes(1, 1, DataType.BIGINT),
+        MathFunctions::createDecimalFloor);
   }
 
   private static void addRounding(

@@ -106,12 +106,14 @@ public final class ScalarRegistry {
   }
 
   public static Kernel createKernel(Call call) {
-    return call.function().equals("cast")
-        ? Casts.createKernel(call)
-        : findMatch(call.function(), call.arguments().stream().map(Expression::type).toList())
-            .overload()
-            .factory()
-            .apply(call);
+    Kernel kernel =
+        call.function().equals("cast")
+            ? Casts.createKernel(call)
+            : findMatch(call.function(), call.arguments().stream().map(Expression::type).toList())
+                .overload()
+                .factory()
+                .apply(call);
+    return FixedOffsetKernels.specializeKernel(call, kernel);
   }
 
   private static Match findMatch(String name, List<? extends @Nullable DataType> types) {

@@ -120,6 +120,10 @@ final class TemporalFunctions {
   private static void registerTimestampFunctions(ScalarRegistry registry, String type) {
     registry.add(
         expandDeclaration("-(T, T) interval", type), _ -> TemporalFunctions::subtractTimestamps);
+    registry.addBinary(
+        expandDeclaration("subtract_to_micros(T, T) bigint", type), Math::subtractExact);
+    registry.addBinary(
+        expandDeclaration("subtract_to_seconds(T, T) decimal6", type), Math::subtractExact);
     registry.addRows(
         expandDeclaration(TimestampSeries.ARRAY_FUNCTION + "(T, T, interval, zone) T[]", type),
         TimestampSeries::createArray);

@@ -128,6 +128,19 @@ public final class Batches {
     return combined;
   }
 
+  /** Returns the values of a {@link LongVector} without NULL, or null for any other vector. */
+  public static long @Nullable [] findNonNullLongs(ColumnVector vector) {
+    if (!(vector instanceof LongVector(long[] values, boolean[] nulls, int size))) {
+      return null;
+    }
+    for (int position = 0; nulls != null && position < size; position++) {
+      if (nulls[position]) {
+        return null;
+      }
+    }
+    return values;
+  }
+
   /** Writes the positions at which a BOOLEAN vector is true and returns their count. */
   public static int selectTrue(LongVector condition, int count, int[] positions) {
     long[] values = condition.values();

@@ -91,6 +91,7 @@ public interface QueryContext {
     PATH_AGGREGATE("aggregate kernel"),
     PATH_GROUP_BOUNDS("bounds of the largest groups for a second scan"),
     PATH_COHORT("subquery as a filter on the bucket key"),
+    PATH_KEY_ORDER("windows, joins and aggregates in key order"),
     PATH_VALUE_INDEX("equality through a value index"),
     PATH_TOKEN_INDEX("LIKE through a token index"),
     PATH_FILE_SEARCH("equality searched in uncached files"),

@@ -20,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies vectors of one type into one vector. */
 public final class VectorConcatenation {
+  private static final long MAX_SHARED_DICTIONARY_BYTES = 256 << 10;
+
   private VectorConcatenation() {}
 
   /**
    * Reserves the size of the result from {@code memory}. The result is dictionary-encoded only
-   * where that is smaller.
+   * where that is smaller, or all {@code vectors} share a small dictionary.
    */
   public static ColumnVector concatenate(
       DataType type, List<ColumnVector> vectors, MemoryAccount memory) {
@@ -97,6 +99,19 @@ public final class VectorConcatenation {
         dictionaries.add(dictionary);
         entryCount += dictionary.size();
       }
+    }
+    if (dictionaries.size() == 1
+        && vectors.stream().allMatch(DictionaryVector.class::isInstance)
+        && dictionaries.getFirst().getSizeBytes() <= MAX_SHARED_DICTIONARY_BYTES) {
+      // Evaluators and hash tables cache their results by dictionary instance.
+      memory.reserve(dictionaries.getFirst().getSizeBytes());
+      return new DictionaryVector(
+          copyArrays(
+              vectors,
+              memory.grow(new int[0], size),
+              vector -> ((DictionaryVector) vector).codes()),
+          (BytesVector) dictionaries.getFirst(),
+          size);
     }
     if (entryCount >= size) {
       return concatenateBytes(vectors, size, memory);

@@ -8,11 +8,10 @@ import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
-import io.loglake.engine.aggregate.AggregateRegistry;
+import io.loglake.engine.aggregate.CallInput;
 import io.loglake.engine.hash.GroupTable;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.QueryContext;
-import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.PlanNode;
 import java.util.BitSet;
 import java.util.List;
@@ -52,14 +51,8 @@ final class AggregateOperator extends Operator {
   }
 
   static BitSet findInputColumns(PlanNode.Aggregate aggregate) {
-    BitSet columns = new BitSet();
+    BitSet columns = CallInput.findColumns(aggregate.calls());
     aggregate.groupColumns().forEach(columns::set);
-    for (AggregateCall call : aggregate.calls()) {
-      AggregateRegistry.listInputColumns(call).forEach(columns::set);
-      if (call.filterColumn() >= 0) {
-        columns.set(call.filterColumn());
-      }
-    }
     return columns;
   }
 

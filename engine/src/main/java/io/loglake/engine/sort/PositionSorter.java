@@ -63,13 +63,75 @@ public final class PositionSorter {
   /** Sorts the positions of each group of {@code index} in place. */
   public static void sortGroups(
       Batch batch, List<SortKey> keys, GroupIndex index, QueryContext context) {
-    if (keys.isEmpty()) {
+    if (keys.isEmpty() || index.positions().length < 2) {
       return;
     }
     try (MemoryAccount memory = new MemoryAccount(context)) {
       PositionSorter sorter = new PositionSorter(batch, keys, index.positions(), memory);
+      if (Batches.findNonNullLongs(batch.getColumn(keys.getFirst().column()))
+          instanceof long[] values) {
+        sorter.sortNearlySortedGroups(values, index.offsets());
+        return;
+      }
       for (int group = 0; group + 1 < index.offsets().length; group++) {
         sorter.sortByKey(index.offsets()[group], index.offsets()[group + 1], 0);
+      }
+    }
+  }
+
+  /**
+   * Sorts groups whose first key has {@code values}. A group in which they ascend, as stored times
+   * do, is at most reversed, and only its ties are sorted.
+   */
+  private void sortNearlySortedGroups(long[] values, int[] offsets) {
+    boolean isDescending = keys.getFirst().descending();
+    // One pass without a branch on the data lists the indexes whose value does not increase.
+    byte[] continuesGroup = memory.grow(new byte[0], positions.length + 1L);
+    Arrays.fill(continuesGroup, (byte) 1);
+    for (int offset : offsets) {
+      continuesGroup[offset] = 0;
+    }
+    int[] indexes = memory.grow(new int[0], positions.length);
+    int count = 0;
+    int maxComparison = isDescending || keys.size() > 1 ? 0 : -1;
+    for (int index = 1; index < positions.length; index++) {
+      int comparison = Long.compare(values[positions[index]], values[positions[index - 1]]);
+      indexes[count] = index;
+      count += (comparison - maxComparison - 1) >>> 31 & continuesGroup[index];
+    }
+    for (int group = 0, next = 0; group + 1 < offsets.length; group++) {
+      int start = offsets[group];
+      int end = offsets[group + 1];
+      int first = next;
+      boolean ascends = true;
+      for (; next < count && indexes[next] < end; next++) {
+        ascends &= values[positions[indexes[next]]] == values[positions[indexes[next] - 1]];
+      }
+      if (!ascends) {
+        sortByKey(start, end, 0);
+        continue;
+      }
+      sortTies(indexes, first, next, isDescending);
+      if (isDescending) {
+        IntArrays.reverse(positions, start, end);
+      }
+    }
+  }
+
+  /**
+   * Sorts by the later keys the ranges in which {@code tiedIndexes[from..to)} each equal their
+   * predecessor.
+   */
+  private void sortTies(int[] tiedIndexes, int from, int to, boolean isReversed) {
+    for (int next = from; next < to; ) {
+      int start = tiedIndexes[next] - 1;
+      int end = start + 1;
+      for (; next < to && tiedIndexes[next] == end; next++) {
+        end++;
+      }
+      sortByKey(start, end, 1);
+      if (isReversed) {
+        IntArrays.reverse(positions, start, end);
       }
     }
   }

@@ -42,6 +42,8 @@ final class FrameAggregates {
   /** Per position, whether the row passes the FILTER clause and has no NULL argument. */
   private final boolean[] isIncluded;
 
+  private final boolean includesAllRows;
+
   private FrameAggregates(AggregateCall call, WindowRows rows) {
     this.call = call;
     this.rows = rows;
@@ -54,6 +56,7 @@ final class FrameAggregates {
             Batches.selectColumns(rows.batch, call.arguments()).columns(), positions.length);
     LongVector filter =
         call.filterColumn() < 0 ? null : (LongVector) rows.batch.getColumn(call.filterColumn());
+    includesAllRows = nulls == null && filter == null;
     for (int position = 0; position < positions.length; position++) {
       isIncluded[position] =
           (nulls == null || !nulls[position])
@@ -83,6 +86,25 @@ final class FrameAggregates {
 
   private DataType getArgumentType() {
     return rows.types.get(call.arguments().getFirst());
+  }
+
+  /** Sums {@code values} over each frame, or ones if it is null. Returns null on overflow. */
+  private long @Nullable [] sumFrames(long @Nullable [] values) {
+    long magnitudeBits = 0;
+    long[] prefixSums = rows.memory.grow(new long[0], positions.length + 1L);
+    long sum = 0;
+    for (int index = 0; index < positions.length; index++) {
+      long term = getTerm(values, positions[index]);
+      magnitudeBits |= term ^ (term >> 63);
+      sum += term;
+      prefixSums[index + 1] = sum;
+    }
+    long[] sums = magnitudeBits >= Long.MAX_VALUE / prefixSums.length ? null : rows.allocateLongs();
+    for (int index = 0; sums != null && index < sums.length; index++) {
+      sums[index] = prefixSums[ends[index]] - prefixSums[starts[index]];
+    }
+    rows.memory.release((long) Long.BYTES * prefixSums.length);
+    return sums == null ? slideSum(values) : sums;
   }
 
   /**
@@ -118,13 +140,17 @@ final class FrameAggregates {
   }
 
   private LongVector computeCounts() {
-    return new LongVector(requireNonNull(slideSum(null)), null, positions.length);
+    return new LongVector(requireNonNull(sumFrames(null)), null, positions.length);
   }
 
   private @Nullable ColumnVector tryComputeSums(DataType resultType) {
-    long[] sums = getArgument() instanceof LongVector argument ? slideSum(argument.values()) : null;
+    long[] sums =
+        getArgument() instanceof LongVector argument ? sumFrames(argument.values()) : null;
     if (sums == null) {
       return null;
+    }
+    if (resultType.isLongBacked() && includesAllRows && !hasEmptyFrame()) {
+      return new LongVector(sums, null, sums.length);
     }
     long[] counts = computeCounts().values();
     if (resultType.isLongBacked()) {
@@ -144,6 +170,15 @@ final class FrameAggregates {
       }
     }
     return new ObjectVector(results, results.length);
+  }
+
+  private boolean hasEmptyFrame() {
+    for (int index = 0; index < starts.length; index++) {
+      if (starts[index] == ends[index]) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private @Nullable ColumnVector tryComputeAverages() {

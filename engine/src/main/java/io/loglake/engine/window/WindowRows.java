@@ -54,6 +54,16 @@ public final class WindowRows {
   }
 
   public WindowRows(Batch batch, List<DataType> types, PlanNode.Window node, MemoryAccount memory) {
+    this(batch, types, node, hashPartitions(batch, types, node, memory), memory);
+  }
+
+  /** Takes over {@code partitions}, which the caller has computed, and sorts each of them. */
+  public WindowRows(
+      Batch batch,
+      List<DataType> types,
+      PlanNode.Window node,
+      GroupIndex partitions,
+      MemoryAccount memory) {
     this.batch = batch;
     this.types = types;
     this.node = node;
@@ -62,18 +72,21 @@ public final class WindowRows {
     zone =
         new ZoneConverter(
             intervals == null ? ZoneOffset.UTC : TimeZones.parseArgument(intervals.zone()));
-    GroupIndex index;
+    PositionSorter.sortGroups(batch, node.ordering(), partitions, memory.getContext());
+    partitionOffsets = partitions.offsets();
+    positions = partitions.positions();
+  }
+
+  private static GroupIndex hashPartitions(
+      Batch batch, List<DataType> types, PlanNode.Window node, MemoryAccount memory) {
     try (MemoryAccount tableMemory = new MemoryAccount(memory.getContext())) {
       GroupTable table =
           new GroupTable(node.partitionColumns().stream().map(types::get).toList(), tableMemory);
       int[] groups =
           table.insertAllRows(Batches.selectColumns(batch, node.partitionColumns()), tableMemory);
       memory.reserve(Integer.BYTES * ((long) groups.length + table.getGroupCount()));
-      index = GroupIndex.create(groups, groups.length, table.getGroupCount());
+      return GroupIndex.create(groups, groups.length, table.getGroupCount());
     }
-    PositionSorter.sortGroups(batch, node.ordering(), index, memory.getContext());
-    partitionOffsets = index.offsets();
-    positions = index.positions();
   }
 
   /** Returns the position of each index. */
@@ -124,6 +137,13 @@ public final class WindowRows {
   int[] getPeerStarts() {
     if (peerStarts == null) {
       int[] starts = allocateInts();
+      if (node.ordering().size() == 1
+          && Batches.findNonNullLongs(batch.getColumn(node.ordering().getFirst().column()))
+              instanceof long[] values) {
+        findPeerStarts(values, starts);
+        peerStarts = starts;
+        return starts;
+      }
       visitPartitions(
           (start, end) -> {
             for (int index = start; index < end; index++) {
@@ -143,6 +163,20 @@ public final class WindowRows {
       peerStarts = starts;
     }
     return peerStarts;
+  }
+
+  private void findPeerStarts(long[] values, int[] starts) {
+    visitPartitions(
+        (start, end) -> {
+          if (start < end) {
+            starts[start] = start;
+          }
+        });
+    for (int index = 1, start = 0; index < starts.length; index++) {
+      long difference = values[positions[index]] ^ values[positions[index - 1]];
+      start = Math.max(start, starts[index] | (index & (int) ((difference | -difference) >> 63)));
+      starts[index] = start;
+    }
   }
 
   /** Returns, for each index, the index after its last peer. */

@@ -54,7 +54,7 @@ public final class Fragmenter {
     this.evaluator = evaluator;
     this.constantInputs = constantInputs;
     factory = new StageFactory(constantInputs.size(), evaluator, hasStripes);
-    joinFragmenter = new JoinFragmenter(factory, evaluator::canBroadcast);
+    joinFragmenter = new JoinFragmenter(snapshot, factory, evaluator::canBroadcast);
   }
 
   /**
@@ -166,12 +166,15 @@ public final class Fragmenter {
   }
 
   private StageBuilder distributeAggregate(PlanNode.Aggregate aggregate, StageBuilder input) {
+    // A DISTINCT call ignores NULL, but a group of NULL may have rows in several shards.
+    Set<Integer> disjointColumns = new HashSet<>(input.findNullableKeys(snapshot));
+    aggregate.groupColumns().forEach(disjointColumns::remove);
     Optional<AggregateSplit> split =
         input.isPartitionedBy(aggregate.groupColumns())
             ? Optional.empty()
             : AggregateSplitter.split(
                 (PlanNode.Aggregate) aggregate.withChildren(List.of(input.plan())),
-                input.getDisjointColumns());
+                disjointColumns);
     if (split.isEmpty()) {
       return partitionBy(input, aggregate.groupColumns()).append(aggregate);
     }
@@ -179,8 +182,7 @@ public final class Fragmenter {
         aggregate.calls().stream()
             .anyMatch(
                 call ->
-                    call.distinct()
-                        && !Collections.disjoint(call.arguments(), input.getDisjointColumns()));
+                    call.distinct() && !Collections.disjoint(call.arguments(), disjointColumns));
     if (!countsDistinctKeys
         && KeylessFunnel.isFunnelByUnit(aggregate)
         && split.get().isFinishRowWise()) {

@@ -1,6 +1,8 @@
 package io.loglake.query.plan;
 
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.type.DataType;
+import io.loglake.engine.plan.KeyColumns;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.PlanNode.Join;
 import io.loglake.engine.plan.PlanNode.JoinType;
@@ -8,14 +10,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses between a co-located, a broadcast and a partitioned join. */
 final class JoinFragmenter {
+  private final CatalogSnapshot snapshot;
   private final StageFactory factory;
   private final Predicate<List<Stage>> canBroadcast;
 
-  JoinFragmenter(StageFactory factory, Predicate<List<Stage>> canBroadcast) {
+  JoinFragmenter(
+      CatalogSnapshot snapshot, StageFactory factory, Predicate<List<Stage>> canBroadcast) {
+    this.snapshot = snapshot;
     this.factory = factory;
     this.canBroadcast = canBroadcast;
   }
@@ -87,16 +93,14 @@ final class JoinFragmenter {
       StageBuilder left,
       StageBuilder right,
       StagePlacement placement,
-      boolean needsWholeKeys) {
+      boolean isColocated) {
 
     return new StageBuilder(
         join.withChildren(List.of(left.plan(), right.plan())),
         placement,
         left.mergeInputs(right),
-        keepsUnmatchedRight(join) || left.keys() == null
-            ? null
-            : left.keys().stream().map(columns -> addEqualRightColumns(join, columns)).toList(),
-        needsWholeKeys || left.needsWholeKeys());
+        findKeys(join, left, right, isColocated),
+        isColocated || left.needsWholeKeys());
   }
 
   private static Set<Integer> addEqualRightColumns(Join join, Set<Integer> leftColumns) {
@@ -112,12 +116,26 @@ final class JoinFragmenter {
     return columns;
   }
 
-  private static boolean joinsOnKeys(Join join, StageBuilder left, StageBuilder right) {
-    return IntStream.range(0, join.leftKeys().size())
-        .anyMatch(
-            index ->
-                left.getDisjointColumns().contains(join.leftKeys().get(index))
-                    && right.getDisjointColumns().contains(join.rightKeys().get(index)));
+  private boolean joinsOnKeys(Join join, StageBuilder left, StageBuilder right) {
+    return KeyColumns.listOtherEqualities(
+                join, left.findNullableKeys(snapshot), right.findNullableKeys(snapshot))
+            .size()
+        < join.leftKeys().size();
+  }
+
+  /** Returns the partitioning keys of {@code join}. */
+  private static @Nullable List<Set<Integer>> findKeys(
+      Join join, StageBuilder left, StageBuilder right, boolean isColocated) {
+    if (isColocated && join.type() == JoinType.RIGHT) {
+      int leftWidth = join.left().getOutputTypes().size();
+      return List.of(
+          right.getDisjointColumns().stream()
+              .map(column -> leftWidth + column)
+              .collect(Collectors.toSet()));
+    }
+    return keepsUnmatchedRight(join) || left.keys() == null
+        ? null
+        : left.keys().stream().map(columns -> addEqualRightColumns(join, columns)).toList();
   }
 
   private static boolean keepsUnmatchedRight(Join join) {

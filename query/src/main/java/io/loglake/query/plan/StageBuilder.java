@@ -1,6 +1,9 @@
 package io.loglake.query.plan;
 
+import com.google.common.collect.Sets;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.KeyColumns;
 import io.loglake.engine.plan.PlanNode;
 import java.util.Collections;
 import java.util.HashMap;
@@ -39,6 +42,26 @@ record StageBuilder(
   /** Returns the columns whose values each occur in one shard or partition only. */
   Set<Integer> getDisjointColumns() {
     return keys != null && keys.size() == 1 ? keys.getFirst() : Set.of();
+  }
+
+  /**
+   * As {@link #getDisjointColumns}, with the bucket keys that an outer join may replace by NULL.
+   */
+  Set<Integer> findNullableKeys(CatalogSnapshot snapshot) {
+    return needsWholeKeys
+            && placement instanceof StagePlacement.Shards
+            && KeyColumns.find(
+                    plan,
+                    tableId ->
+                        snapshot
+                            .findTable(tableId)
+                            .orElseThrow()
+                            .getDefinition()
+                            .schema()
+                            .bucketFieldId())
+                instanceof KeyColumns columns
+        ? Sets.union(getDisjointColumns(), columns.nullable())
+        : getDisjointColumns();
   }
 
   /** Adds the single-input operator {@code node} on top. */

@@ -5,6 +5,7 @@ import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.Runs;
 import java.lang.foreign.MemorySegment;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Converts between bitmaps of runs and bitmaps of rows, in constant time for each word of 64 rows
@@ -41,17 +42,37 @@ public final class RunBoundaries {
   public long expandRuns(long[] runs, int word) {
     int firstRun = getFirstRun(word);
     long next = runs[Math.min((firstRun >>> 6) + 1, runs.length - 1)];
-    long bits = runs[firstRun >>> 6] >>> firstRun | next << 1 << ~firstRun;
+    return expandRunBits(runs[firstRun >>> 6] >>> firstRun | next << 1 << ~firstRun, word);
+  }
+
+  /** Returns those {@code rows} of {@code word} whose run {@code filter} maps to 1 and not to 0. */
+  public long filterRuns(long rows, int word, IntUnaryOperator filter) {
+    int firstRun = getFirstRun(word);
+    long keptRuns = 0;
+    for (long bits = findRunBits(rows, word); bits != 0; bits &= bits - 1) {
+      int bit = Long.numberOfTrailingZeros(bits);
+      keptRuns |= (long) filter.applyAsInt(firstRun + bit) << bit;
+    }
+    return rows & expandRunBits(keptRuns, word);
+  }
+
+  /** Converts {@code bits} for the runs of {@code word} to bits for their rows. */
+  private long expandRunBits(long bits, int word) {
     long ends = getLastRows(word) | Long.MIN_VALUE;
     // The bit after a run minus the bit of its first row is a mask of its rows.
     return (Long.expand(bits, ends) << 1) - Long.expand(bits, ends << 1 | 1);
   }
 
-  /** Sets the bit in {@code runs} of each run that has one of the {@code rows} of {@code word}. */
-  void markRuns(long rows, int word, long[] runs) {
+  /** Returns a bit for each run of {@code word}, which is set if it has one of {@code rows}. */
+  private long findRunBits(long rows, int word) {
     long ends = getLastRows(word) | Long.MIN_VALUE;
     // Adding ones to the other rows of a run carries into its last row if any of them is set.
-    long bits = Long.compress(((rows & ~ends) + ~ends) | rows, ends);
+    return Long.compress(((rows & ~ends) + ~ends) | rows, ends);
+  }
+
+  /** Sets the bit in {@code runs} of each run that has one of the {@code rows} of {@code word}. */
+  void markRuns(long rows, int word, long[] runs) {
+    long bits = findRunBits(rows, word);
     int firstRun = getFirstRun(word);
     runs[firstRun >>> 6] |= bits << firstRun;
     runs[Math.min((firstRun >>> 6) + 1, runs.length - 1)] |= bits >>> 1 >>> ~firstRun;

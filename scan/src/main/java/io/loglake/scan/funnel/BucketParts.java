@@ -14,19 +14,19 @@ import io.loglake.scan.filter.BlockName;
 import java.lang.foreign.MemorySegment;
 
 /** Divides the buckets of a shard into equal parts. A part is a range of runs in each segment. */
-final class BucketParts {
-  static final int COUNT = 512;
+public final class BucketParts {
+  public static final int COUNT = 512;
   private static final BlockName NAME = BlockName.of(BucketParts.class);
 
   private final SegmentReader reader;
   private long firstRuns;
 
-  BucketParts(SegmentReader reader) {
+  public BucketParts(SegmentReader reader) {
     this.reader = reader;
   }
 
   /** Returns the first run of {@code part}, or the run count for {@link #COUNT}. */
-  int findFirstRun(BucketRange buckets, int part) {
+  public int findFirstRun(BucketRange buckets, int part) {
     if (part == COUNT) {
       return reader.getRuns().getRunCount();
     }
@@ -34,6 +34,11 @@ final class BucketParts {
       firstRuns = reader.getDerivedBlock(NAME, () -> buildBlock(reader, buckets)).getSection(0);
     }
     return NativeMemory.getInt(firstRuns, part);
+  }
+
+  /** Returns the first bucket of {@code part}, or the end of {@code buckets} for {@link #COUNT}. */
+  public static int getFirstBucket(BucketRange buckets, int part) {
+    return buckets.start() + part * buckets.getBucketCount() / COUNT;
   }
 
   int countLargestPartRows(BucketRange buckets) {
@@ -64,8 +69,7 @@ final class BucketParts {
       }
       ColumnVector probedKeys = KeyOrder.flattenKeys(keys.readValues(probes));
       for (int part = 0; part < COUNT; part++) {
-        if (Buckets.computeBucket(probedKeys, probeIndexes[part])
-            < buckets.start() + part * buckets.getBucketCount() / COUNT) {
+        if (Buckets.computeBucket(probedKeys, probeIndexes[part]) < getFirstBucket(buckets, part)) {
           firstRuns[part] = Math.min(firstRuns[part] + stride, runCount);
         }
       }

@@ -25,7 +25,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one column of one segment at the first row of each range of a batch. Not thread-safe. */
-final class ColumnReader {
+public final class ColumnReader {
   /** Loading every n-th row first lets the cache misses of several runs overlap. */
   static final int PREFETCH_STRIDE = 16;
 
@@ -40,7 +40,7 @@ final class ColumnReader {
   private long @Nullable [] numbersByCode;
   private long readValueCount;
 
-  ColumnReader(SegmentReader reader, Column column) {
+  public ColumnReader(SegmentReader reader, Column column) {
     this.reader = reader;
     this.column = column;
     values = reader.getColumn(column);
@@ -181,7 +181,7 @@ final class ColumnReader {
     }
   }
 
-  ColumnVector readValues(RangeBatch batch) {
+  public ColumnVector readValues(RangeBatch batch) {
     if (values instanceof TimeColumn times) {
       return readTimes(times, batch);
     }

@@ -9,7 +9,7 @@ import jdk.incubator.vector.VectorSpecies;
 /** Converts one word of a row bitmap to rows and their runs. */
 public final class RowLister {
   /** The elements after its last row that {@link #listRows} may overwrite. */
-  static final int PADDING = 16;
+  public static final int PADDING = 16;
 
   private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_512;
 

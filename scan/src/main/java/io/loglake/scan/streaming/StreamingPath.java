@@ -50,7 +50,7 @@ public final class StreamingPath {
   /** Returns null if the engine must compute the node from its input. */
   public @Nullable BatchStream tryOpen() {
     if (scope.tryMatchPipeline(node) != null) {
-      return new LazyStream(deferStreams(startScan(), scan::openRows));
+      return new LazyStream(deferStreams(startScan(scan), scan::openRows));
     }
     return node instanceof PlanNode.Aggregate aggregate
             && scope.tryMatchPipeline(aggregate.input()) != null
@@ -86,7 +86,8 @@ public final class StreamingPath {
   }
 
   /** Counts the scan and its files, and returns its slices. */
-  private Stream<ShardSlice> startScan() {
+  static Stream<ShardSlice> startScan(PageScan scan) {
+    ScanScope scope = scan.scope;
     scope.context().addCount(Counter.PATH_STREAMED, 1);
     List<ShardSlice> slices = scan.listSlices();
     for (ShardSlice slice : slices) {
@@ -110,7 +111,7 @@ public final class StreamingPath {
   private BatchStream openBucketRanges(Function<ShardSlice, BatchStream> opener) {
     return new LazyStream(
         deferStreams(
-            startScan().flatMap(this::splitByBucket),
+            startScan(scan).flatMap(this::splitByBucket),
             slice -> new ThrottledStream(scope, opener.apply(slice))));
   }
 

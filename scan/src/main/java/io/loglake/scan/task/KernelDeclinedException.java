@@ -16,7 +16,7 @@ public final class KernelDeclinedException extends RuntimeException {
     this.reason = reason;
   }
 
-  Counter getReason() {
+  public Counter getReason() {
     return reason;
   }
 }

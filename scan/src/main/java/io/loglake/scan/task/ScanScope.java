@@ -37,6 +37,11 @@ public record ScanScope(
         resources);
   }
 
+  public ScanScope selectShard(Shard shard) {
+    return new ScanScope(
+        table, dictionaries, snapshot, List.of(shard), cohorts, context, resources);
+  }
+
   public TableSchema getSchema() {
     return snapshot.getDefinition().schema();
   }

@@ -72,7 +72,14 @@ final class FunctionBinder {
 
   /** The binder calls these with arguments that a statement could get wrong. */
   private static final Set<String> INTERNAL_FUNCTIONS =
-      Set.of("pack_value", "unpack_value", "try_cast", BucketSample.FUNCTION);
+      Set.of(
+          "pack_value",
+          "unpack_value",
+          "try_cast",
+          "floor_to_bigint",
+          "subtract_to_micros",
+          "subtract_to_seconds",
+          BucketSample.FUNCTION);
 
   private static final Set<String> ORDERED_SET_AGGREGATES =
       Set.of("percentile_cont", "percentile_disc", "mode");

@@ -98,7 +98,7 @@ public final class PlanBuilder {
         builder.buildProjection(
             builder.pushdown.rewritePlan(SharedRelations.shareRepeatedRelations(relation, outputs)),
             outputs);
-    return new QueryPlan(root, builder.inputs);
+    return new QueryPlan(UnusedSorts.removeSorts(root), builder.inputs);
   }
 
   private PlanNode buildProjection(Relation relation, List<? extends Expression> outputs) {
