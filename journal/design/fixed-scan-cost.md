@@ -3,8 +3,8 @@
 **Problem.** A line through two cluster runs put it at 5 ms, three quarters of a scan on 265 nodes. After [the merge](cost-of-the-merge.md), one machine also did 0.90 of e72d234's scans.
 The targets were 40% of the fixed cost of e6de64a2, and 1.25 times the scans.
 
-**Result.** Scans are 1.31 times e72d234's, by the medians. **The fixed cost is 65 to 70%, so its target is missed.** Over half of that gain comes from fewer shards, which a table
-of over 36 million rows a core does not get. There the cost should be about 85%.
+**Result.** Scans are 1.31 times e72d234's, by the medians. **The fixed cost is 65 to 70%, so its target is missed.** About half of that gain comes from fewer shards, which a table
+of over 36 million rows a core does not get. There the cost should be 80 to 85%.
 
 ## The peak on one machine
 
