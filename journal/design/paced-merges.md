@@ -28,10 +28,13 @@ merges 40 million rows at once, about as many for each core as a real job. Singl
 | Version | Load average of 32 CPUs | Funnel p99 of minutes 2; 3; 4 | Worst 10 s |
 |---|---|---|---|
 | e6de64a2 | 35 | 0.39; 1.36; 0.57 s | 1.68 s |
+| e6de64a2 | 60 to 140 | 0.73; 4.42; 1.18 s | 6.09 s |
 | Paced | 120 to 150, rising during the run | 0.48; 0.81; 0.79 s | 1.08 s |
 
 **These runs do not show the floor of 1.5x, nor each change's own gain**: the machine's load differed, and the paced version also has other changes.
-CPU profiles are less sensitive to that. In five windows of 20 s during the paced merge, loads took 5 to 7% of the query nodes' CPU, repeated scans 7 to 10%, and index builds in queries at most 1%.
+CPU profiles are less sensitive to that. In the worst 20 s of the second run of e6de64a2, loads took 21% of the query nodes' CPU and index builds in queries 16%, against 1% and 3% after the spike.
+The nodes also got a third less CPU time then, so part of that spike is the machine's.
+In five windows of 20 s during the paced merge, loads took 5 to 7% of the query nodes' CPU, repeated scans 7 to 10%, and index builds in queries at most 1%.
 The blob nodes were separate processes, so the cost of a merge's reads and writes on `blob,query` nodes is unmeasured.
 
 ## What failed
