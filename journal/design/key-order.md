@@ -8,7 +8,7 @@ Time to convert on `visitors` was 0.13x; it inlined a boxed value for every key 
 ## Roofline
 
 An estimate: listing a row, numbering its key, reading its time and grouping it are about five passes of 1 ns over data in the L2 cache. An aggregate adds about 3 ns,
-a window 5 and a join 5 a pair. That gives 10 ns a row for retention and 25 for sessions. The results below are four to six times that.
+a window 5 and a join 5 a pair. That gives 10 ns a row for retention and 25 for sessions. The results below are three to six times that.
 
 ## Options
 
@@ -38,6 +38,14 @@ so an uncached sample would decode everything. The cost of a sample was not meas
 | Over DuckDB: old, new | 2.53x, 4.11x | 1.65x, 2.80x | 1.21x, 5.56x |
 
 All answers equaled DuckDB's. The loops for time arithmetic, prefix sums of frames and marks for distinct keys were not measured separately.
+
+Twelve other formulations were written before tuning and run once at the end, over the whole table, on the busy machine. LogLake's cost is the median of three runs without JIT compilation,
+and DuckDB's is one run on an in-memory table. All 24 answers were equal. `reference` was not run.
+
+| Held out | Geometric mean over DuckDB | Least |
+|---|---|---|
+| `visitors` | 5.8x | 1.6x |
+| `no-sessions` | 2.75x | Next purchase by a running minimum 0.52x; weekly cohorts 0.86x |
 
 ## Wrong guesses
 
