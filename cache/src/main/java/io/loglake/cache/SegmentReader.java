@@ -71,7 +71,8 @@ public final class SegmentReader implements AutoCloseable {
   private static final int DISK_READ_DISCOUNT = 2;
 
   /**
-   * Segments below this part of the target size are replaced too soon to have a request history.
+   * Recent segments below this part of the target size are replaced too soon to have a request
+   * history.
    */
   private static final int MAX_ALWAYS_INDEXED_DIVISOR = 20;
 
@@ -257,9 +258,13 @@ public final class SegmentReader implements AutoCloseable {
    * build is amortized.
    */
   public boolean shouldBuildIndex(BlockKey blockKey) {
+    BlockKey qualifiedKey = codecs.qualifyKey(blockKey);
     return blocks.containsKey(blockKey)
-        || segment.getEstimatedRowCount() < table.segmentRows / MAX_ALWAYS_INDEXED_DIVISOR
-        || table.blocks.shouldBuildIndex(segment.getBlocks(), codecs.qualifyKey(blockKey));
+        || (segment.getEstimatedRowCount() < table.segmentRows / MAX_ALWAYS_INDEXED_DIVISOR
+            && !hasRareColumn
+            && !segment.getBlocks().wasEvicted(qualifiedKey)
+            && segment.isRecent())
+        || table.blocks.shouldBuildIndex(segment.getBlocks(), qualifiedKey);
   }
 
   /** Returns whether the block {@code blockKey} is cached, without counting a request. */

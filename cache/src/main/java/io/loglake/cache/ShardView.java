@@ -1,5 +1,6 @@
 package io.loglake.cache;
 
+import com.google.common.collect.Lists;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.shard.FileSet;
@@ -35,6 +36,10 @@ public final class ShardView {
   private final ShardCache shard;
   private final boolean hasReplacedFiles;
   private final int shardFileCount;
+
+  /** Whether a lookup must read each set by itself, because some are unreadable. */
+  private final boolean isolatesSets;
+
   private volatile long lastUseMillis;
 
   public ShardView(ShardCache shard, List<FileSet> fileSets, boolean hasReplacedFiles) {
@@ -44,11 +49,17 @@ public final class ShardView {
             .sorted(Comparator.comparingLong(FileSet::getMaxTimeMillis).reversed())
             .toList(),
         hasReplacedFiles,
-        countFiles(fileSets));
+        countFiles(fileSets),
+        false);
   }
 
   private ShardView(
-      ShardCache shard, List<FileSet> sortedSets, boolean hasReplacedFiles, int shardFileCount) {
+      ShardCache shard,
+      List<FileSet> sortedSets,
+      boolean hasReplacedFiles,
+      int shardFileCount,
+      boolean isolatesSets) {
+    this.isolatesSets = isolatesSets;
     this.shard = shard;
     fileSets = sortedSets;
     this.hasReplacedFiles = hasReplacedFiles;
@@ -57,12 +68,17 @@ public final class ShardView {
     sortedSets.forEach(set -> segments.addAll(set.getSegments()));
   }
 
+  /** Returns a view in which the sets of a lookup share no segment. */
+  public ShardView isolateSets() {
+    return new ShardView(shard, fileSets, hasReplacedFiles, shardFileCount, true);
+  }
+
   /** Returns a view without the file sets that end before {@code times}. */
   public ShardView omitOlderSets(TimeRange times) {
     List<FileSet> sets = getFileSetsSince(times.minMillis());
     return sets.size() == fileSets.size()
         ? this
-        : new ShardView(shard, sets, hasReplacedFiles, shardFileCount);
+        : new ShardView(shard, sets, hasReplacedFiles, shardFileCount, isolatesSets);
   }
 
   /** Returns the number of files that {@link #omitOlderSets} has left out. */
@@ -128,11 +144,9 @@ public final class ShardView {
   public List<SegmentReader> openKeyReaders(
       ColumnVector keys, List<Column> columns, TimeRange times, ReadContext context) {
     List<Segment> selected = new ArrayList<>();
-    for (FileSet set : fileSets) {
+    for (List<FileSet> sets : isolatesSets ? Lists.partition(fileSets, 1) : List.of(fileSets)) {
       selected.addAll(
-          set.getSegments().stream().anyMatch(segment -> segment.getTimes().overlaps(times))
-              ? shard.getTable().keySegments.findSegments(set, keys, columns, context)
-              : set.getSegments());
+          shard.getTable().keySegments.findSegments(sets, keys, columns, times, context));
     }
     return openReaders(selected, columns, times, context);
   }

@@ -46,6 +46,9 @@ public final class TableCache {
 
   private static final Duration STALENESS_CHECK_INTERVAL = Duration.ofMinutes(10);
 
+  /** The longest calendar day. */
+  private static final long RECENT_MILLIS = Duration.ofHours(25).toMillis();
+
   final BlockCache blocks;
   private final FileReaders readers;
   final SegmentLoader loader;
@@ -184,6 +187,11 @@ public final class TableCache {
   public ShardView createIsolatingView(
       TableSnapshot snapshot, Shard shard, Predicate<DataFile> isUnreadable) {
     return getShard(shard).createIsolatingView(snapshot, isUnreadable);
+  }
+
+  /** Returns whether {@code timeMillis} is in the last day, whose rows the cache protects. */
+  public boolean isRecent(long timeMillis) {
+    return timeMillis >= clock.millis() - RECENT_MILLIS;
   }
 
   /** Returns whether many queries scan this table and few of them {@code column}. */

@@ -12,10 +12,12 @@ import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.engine.memory.QueryContext;
+import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.PlanSource;
 import io.loglake.scan.filter.UsageTracker;
 import io.loglake.scan.streaming.PathSelector;
 import io.loglake.scan.streaming.StreamingPolicy;
+import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanResources;
 import io.loglake.scan.task.ScanScope;
 import java.util.DoubleSummaryStatistics;
@@ -97,6 +99,18 @@ public class ScanService implements AutoCloseable {
     return node ->
         ScopedValue.where(IndexSources.CURRENT_SOURCE, new RepeatableScan(this, node))
             .call(() -> source.tryOpen(node));
+  }
+
+  /** Returns whether {@code plan} scans only the last day, and the cache keeps that day. */
+  public boolean readsProtectedRows(TableSnapshot snapshot, PlanNode plan) {
+    if (!(ScanPipeline.tryMatch(plan) instanceof ScanPipeline pipeline)) {
+      return plan.getChildren().stream().allMatch(child -> readsProtectedRows(snapshot, child));
+    }
+    TableCache table = cache.getTable(snapshot);
+    return table.getBlocks().keepsRecentBlocks()
+        && pipeline.scan().tableId() == snapshot.getDefinition().tableId()
+        && table.isRecent(
+            pipeline.extractPredicates(snapshot.getDefinition().schema()).times().minMillis());
   }
 
   /** Receives every commit in order. Does not block. */

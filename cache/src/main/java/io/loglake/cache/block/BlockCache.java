@@ -67,6 +67,12 @@ public final class BlockCache implements AutoCloseable {
    */
   private static final double MAX_PROTECTED_SHARE = 0.7;
 
+  /**
+   * An index costs as much as tens of scans, so in a full cache the rows before the last day get
+   * one only at this score.
+   */
+  private static final float MIN_OLD_INDEX_SCORE = 32;
+
   private final Limits limits;
   private final Tier memory;
   private final Tier disk;
@@ -97,8 +103,14 @@ public final class BlockCache implements AutoCloseable {
   /** About the size of the blocks in memory that no recent query has requested. */
   private volatile long idleBytes;
 
-  /** About the size of the blocks in memory that have rows of the last day and are in use. */
-  private long recentBytes;
+  /** About the size of the reused blocks, cached or not, that have rows of the last day. */
+  private volatile long recentBytes;
+
+  /** The capacity that loads, readers and fragmentation have lately taken from the memory tier. */
+  private volatile long displacedBytes;
+
+  /** About the size of the other reused blocks. */
+  private volatile long oldBytes;
 
   /** The native memory that readers leave beyond the capacity of the memory tier. */
   private long reserveBytes;
@@ -211,6 +223,8 @@ public final class BlockCache implements AutoCloseable {
   /** Like {@link #evictUnreferencedBlocks}, but leaves the protected share of the memory tier. */
   boolean evictUnprotectedBlocks(long neededBytes) {
     long unprotectedBytes = memory.usedBytes - getMaxProtectedBytes();
+    displacedBytes =
+        Math.max(0, memory.capacityBytes - (long) (EVICTION_TARGET * memory.usedBytes));
     return unprotectedBytes > (1 - EVICTION_TARGET) * memory.usedBytes
         && evictUnreferencedBlocks(Math.min(neededBytes, unprotectedBytes));
   }
@@ -326,16 +340,15 @@ public final class BlockCache implements AutoCloseable {
                         && entry.slowScore < EvictionPolicy.MIN_REUSED_SCORE)
             .mapToLong(entry -> entry.sizeBytes)
             .sum();
-    recentBytes =
-        memoryEntries.stream()
-            .filter(
-                entry ->
-                    entry.score >= EvictionPolicy.MIN_REUSED_SCORE
-                        && entry.group.isRecent.getAsBoolean())
-            .mapToLong(entry -> entry.sizeBytes)
-            .sum();
+    displacedBytes = (long) (factor * displacedBytes);
+    long reusedBytes = 0;
+    long reusedRecentBytes = 0;
     for (Iterator<CacheEntry> iterator = entries.iterator(); iterator.hasNext(); ) {
       CacheEntry entry = iterator.next();
+      if (entry.score >= EvictionPolicy.MIN_REUSED_SCORE && !entry.key.isWide()) {
+        reusedBytes += entry.sizeBytes;
+        reusedRecentBytes += entry.group.isRecent.getAsBoolean() ? entry.sizeBytes : 0;
+      }
       entry.score *= factor;
       entry.slowScore *= slowFactor;
       if (!entry.group.contains(entry.key)
@@ -344,6 +357,8 @@ public final class BlockCache implements AutoCloseable {
         iterator.remove();
       }
     }
+    recentBytes = reusedRecentBytes;
+    oldBytes = reusedBytes - reusedRecentBytes;
   }
 
   /** Decides again which blocks belong on disk, and which indexes are worth building. */
@@ -378,7 +393,8 @@ public final class BlockCache implements AutoCloseable {
 
   /** Returns whether speculative loads would stay in memory without displacing other blocks. */
   public boolean hasFreeMemory() {
-    return !isOvercommitted() && memory.usedBytes < FREE_SPACE_THRESHOLD * memory.capacityBytes;
+    return !isOvercommitted()
+        && memory.usedBytes + displacedBytes < FREE_SPACE_THRESHOLD * memory.capacityBytes;
   }
 
   /**
@@ -386,7 +402,11 @@ public final class BlockCache implements AutoCloseable {
    * as a request for a block that is not cached.
    */
   public boolean shouldBuildIndex(BlockGroup group, BlockKey key) {
-    if (!isOvercommitted() || group.contains(key)) {
+    if (hasFreeMemory() || group.contains(key)) {
+      return true;
+    }
+    boolean isRecent = group.isRecent.getAsBoolean();
+    if (isRecent && !isOvercommitted()) {
       return true;
     }
     CacheEntry entry = group.entries.get(key);
@@ -401,6 +421,9 @@ public final class BlockCache implements AutoCloseable {
     }
     boolean isRepeated = entry.score > 0;
     entry.score += 1;
+    if (!isRecent && entry.score < MIN_OLD_INDEX_SCORE) {
+      return false;
+    }
     if (entry.sizeBytes == 0) {
       return isRepeated;
     }
@@ -428,6 +451,11 @@ public final class BlockCache implements AutoCloseable {
   /** Returns the limit of all blocks, including those that only readers reference. */
   public long getResidentLimitBytes() {
     return BlockMemory.getLimitBytes();
+  }
+
+  /** Returns whether misses, if there are any, are mostly of rows before the last day. */
+  public boolean keepsRecentBlocks() {
+    return recentBytes <= Math.max(getMaxProtectedBytes(), oldBytes);
   }
 
   /** Notes that {@code count} shared scans have started, or ended if it is negative. */

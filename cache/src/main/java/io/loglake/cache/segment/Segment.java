@@ -15,7 +15,6 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.format.MatchedRows;
 import io.loglake.format.RowRange;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -53,8 +52,6 @@ public final class Segment {
   private static final int ORDER_COST_BYTES_PER_ROW = 50;
 
   private static final int REQUEST_COST_BYTES = 64 << 10;
-
-  private static final long RECENT_MILLIS = Duration.ofDays(1).toMillis();
 
   final TableCache table;
   final Shard shard;
@@ -175,14 +172,18 @@ public final class Segment {
     return loaded == null ? fileTimes : loaded.times;
   }
 
-  /** Returns whether this is a whole segment that may have rows of the last 24 hours. */
-  public boolean isRecent() {
-    return !isPartial() && getTimes().maxMillis() >= table.getClock().millis() - RECENT_MILLIS;
+  public long getMaxFileTimeMillis() {
+    return fileTimes.maxMillis();
   }
 
-  /** Returns a new segment for {@code selectedKeys} in all parts of this segment's files. */
-  public Segment selectKeys(ColumnVector selectedKeys) {
-    return new Segment(table, shard, files, 0, 1, 0, selectedKeys);
+  /** Returns whether this is a whole segment that may have rows of the last day. */
+  public boolean isRecent() {
+    return !isPartial() && table.isRecent(getTimes().maxMillis());
+  }
+
+  /** Returns a new segment of the same shard for {@code selectedKeys} in {@code selectedFiles}. */
+  public Segment selectKeys(List<DataFile> selectedFiles, ColumnVector selectedKeys) {
+    return new Segment(table, shard, selectedFiles, 0, 1, 0, selectedKeys);
   }
 
   /**

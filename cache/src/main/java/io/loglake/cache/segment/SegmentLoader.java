@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentLoader implements AutoCloseable {
   public static final int SMALL_SEGMENT_ROWS = 100_000;
+  private static final int SMALL_COMPACTED_SEGMENT_ROWS = 16_384;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** The arrays that sort a segment or encode one of its columns. */
@@ -332,11 +333,14 @@ public final class SegmentLoader implements AutoCloseable {
     return segment.isPartial() && isSmall(segment);
   }
 
+  /** The many days of a long range must not delay fresh rows, even if each has few rows. */
   public static boolean isSmall(Segment segment) {
+    int rowLimit =
+        segment.isPartial() || segment.files.getFirst().level() < 2
+            ? SMALL_SEGMENT_ROWS
+            : SMALL_COMPACTED_SEGMENT_ROWS;
     return segment.files.stream()
-        .allMatch(
-            file ->
-                segment.estimatedRowCount * FileSet.computeRowWeight(file) < SMALL_SEGMENT_ROWS);
+        .allMatch(file -> segment.estimatedRowCount * FileSet.computeRowWeight(file) < rowLimit);
   }
 
   /** Starts all threads now, as one that a scan started would inherit the scan's low priority. */

@@ -15,11 +15,14 @@ import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
+import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.format.DataFileWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -34,6 +37,13 @@ public final class KeySegments {
   private static final int MAX_KEY_COUNT = 16;
 
   private static final long ROWS_PER_KEY_PAGE = 2L * DataFileWriter.COMPACTED_PAGE_ROWS;
+
+  /**
+   * Sets share a segment up to this part of the target size. A search for the latest rows skips the
+   * older segments.
+   */
+  private static final int PACK_DIVISOR = 4;
+
   private static final int MAX_SEGMENT_COUNT = 2000;
   private static final int MIN_MISS_COUNT = 32;
 
@@ -43,47 +53,84 @@ public final class KeySegments {
   /** Long enough for the passes of one lookup to share a segment. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
-  private final Cache<KeysInSet, Segment> segments;
+  private static final List<BlockKey> KEY_BLOCKS =
+      List.of(BlockKey.Structure.RUNS, BlockKey.Structure.KEYS);
 
-  private record KeysInSet(FileSet set, List<@Nullable Object> keys) {}
+  private final Cache<KeysInSets, Segment> segments;
+
+  private record KeysInSets(List<FileSet> sets, List<@Nullable Object> keys) {}
 
   public KeySegments(BlockCache blocks) {
     segments =
         Caffeine.newBuilder()
             .maximumSize(MAX_SEGMENT_COUNT)
             .expireAfterAccess(IDLE_TIMEOUT)
-            .<KeysInSet, Segment>removalListener(
+            .<KeysInSets, Segment>removalListener(
                 (_, segment, _) -> blocks.dropGroup(Objects.requireNonNull(segment).getBlocks()))
             .build();
   }
 
   /**
-   * Returns segments with all rows of {@code set} that have one of {@code keys}, for a lookup that
-   * reads whole blocks of {@code columns}.
+   * Returns segments with all rows of {@code sets} in {@code times} that have one of {@code keys},
+   * for a lookup that reads whole blocks of {@code columns}. Small sets that are not in memory
+   * share one segment.
    */
   public List<Segment> findSegments(
-      FileSet set, ColumnVector keys, List<Column> columns, ReadContext context) {
-    if (keys.size()
+      List<FileSet> sets,
+      ColumnVector keys,
+      List<Column> columns,
+      TimeRange times,
+      ReadContext context) {
+    List<Segment> selected = new ArrayList<>();
+    List<FileSet> pack = new ArrayList<>();
+    long packRowCount = 0;
+    for (FileSet set : sets) {
+      if (set.segments.stream().noneMatch(segment -> segment.getTimes().overlaps(times))
+          || readsWholeSegments(set, keys, columns)) {
+        selected.addAll(set.segments);
+      } else if (!set.segments.stream().allMatch(segment -> lacksKeys(segment, keys, context))) {
+        set.segments.forEach(segment -> recordMiss(segment, columns));
+        if (!pack.isEmpty()
+            && packRowCount + set.estimatedRowCount
+                > set.segments.getFirst().getTable().getSegmentRows() / PACK_DIVISOR) {
+          selected.add(selectKeys(pack, keys));
+          pack = new ArrayList<>();
+          packRowCount = 0;
+        }
+        pack.add(set);
+        packRowCount += set.estimatedRowCount;
+      }
+    }
+    if (!pack.isEmpty()) {
+      selected.add(selectKeys(pack, keys));
+      selected.sort(Comparator.comparingLong(Segment::getMaxFileTimeMillis).reversed());
+    }
+    return selected;
+  }
+
+  private static boolean readsWholeSegments(FileSet set, ColumnVector keys, List<Column> columns) {
+    return keys.size()
             > Math.max(
                 MAX_KEY_COUNT, set.estimatedRowCount / (ROWS_PER_KEY_PAGE * set.files.size()))
         || set.segments.stream().allMatch(segment -> segment.isReadyForLookup(columns))
-        || isHot(set, keys)) {
-      return set.segments;
-    }
-    if (set.segments.stream().allMatch(segment -> lacksKeys(segment, keys, context))) {
-      return List.of();
-    }
-    set.segments.forEach(segment -> recordMiss(segment, columns));
-    Segment whole = set.segments.getFirst();
+        || isHot(set, keys);
+  }
+
+  private Segment selectKeys(List<FileSet> sets, ColumnVector keys) {
+    Segment whole = sets.getFirst().segments.getFirst();
     TableSchema schema = whole.getTable().getSchema();
     DataType type = schema.getColumn(schema.bucketFieldId()).type();
-    KeysInSet keysInSet =
-        new KeysInSet(
-            set,
+    KeysInSets keysInSets =
+        new KeysInSets(
+            sets,
             IntStream.range(0, keys.size())
                 .mapToObj(position -> Vectors.getValue(keys, type, position))
                 .toList());
-    return List.of(segments.get(keysInSet, _ -> whole.selectKeys(keys)));
+    return segments.get(
+        keysInSets,
+        _ ->
+            whole.selectKeys(
+                sets.reversed().stream().flatMap(set -> set.files.stream()).toList(), keys));
   }
 
   /** The keys of a segment are small, so they stay cached when its columns are evicted. */
@@ -97,13 +144,21 @@ public final class KeySegments {
     }
   }
 
-  /** Brings a segment into memory once reading its pages has cost as much as loading it. */
-  private static void recordMiss(Segment segment, List<Column> columns) {
+  /**
+   * Brings a segment into memory once reading its pages has cost as much as loading it. A full
+   * cache keeps only the keys of old rows, with which most lookups skip the segment.
+   */
+  private static void recordMiss(Segment segment, List<Column> lookupColumns) {
+    boolean keepsOnlyKeys = !segment.isRecent() && !segment.getTable().getBlocks().hasFreeMemory();
+    if (keepsOnlyKeys && KEY_BLOCKS.stream().allMatch(segment.getBlocks()::isQuickToRead)) {
+      return;
+    }
     int missCount = segment.getLookupMissCount().incrementAndGet();
     if (missCount != MIN_MISS_COUNT + segment.getEstimatedRowCount() / LOADED_ROWS_PER_MISS) {
       return;
     }
-    List<BlockKey> blockKeys = segment.listBlockKeys(columns);
+    List<Column> columns = keepsOnlyKeys ? List.of() : lookupColumns;
+    List<BlockKey> blockKeys = keepsOnlyKeys ? KEY_BLOCKS : segment.listBlockKeys(columns);
     BlockKey missingKey =
         blockKeys.stream()
             .filter(blockKey -> !segment.getBlocks().contains(blockKey))
@@ -116,7 +171,7 @@ public final class KeySegments {
             .requestBuild(
                 segment,
                 ReadPriority.BACKGROUND,
-                missCount,
+                keepsOnlyKeys ? 0 : missCount,
                 builder -> {
                   builder.loadFromFiles(missingKey, columns, ReadPriority.BACKGROUND);
                   blockKeys.stream()

@@ -231,15 +231,16 @@ public final class ShardCache {
       }
     }
     return new ShardView(
-        this,
-        view.getFileSets().stream()
-            .flatMap(
-                set ->
-                    set.files.stream().anyMatch(isUnreadable)
-                        ? set.files.stream().map(file -> getFileSet(List.of(file)))
-                        : Stream.of(set))
-            .toList(),
-        view.hasReplacedFiles());
+            this,
+            view.getFileSets().stream()
+                .flatMap(
+                    set ->
+                        set.files.stream().anyMatch(isUnreadable)
+                            ? set.files.stream().map(file -> getFileSet(List.of(file)))
+                            : Stream.of(set))
+                .toList(),
+            view.hasReplacedFiles())
+        .isolateSets();
   }
 
   /**

@@ -43,6 +43,11 @@ final class ShardQueue {
 
     /** Is called once, after the last step. */
     void finishTask();
+
+    /** Returns whether the cache keeps the rows of the task, which then has no loads to share. */
+    default boolean readsProtectedRows() {
+      return false;
+    }
   }
 
   /**
@@ -108,7 +113,9 @@ final class ShardQueue {
 
   /** Replaces the steps with one for each shard, in the order of their passes. */
   void joinPasses() {
-    if (detachedSteps.size() == maxRunningCount || !schedule.canJoinPasses()) {
+    if (detachedSteps.size() == maxRunningCount
+        || !schedule.canJoinPasses()
+        || runner.readsProtectedRows()) {
       return;
     }
     for (Shard shard : removeSteps()) {

@@ -324,6 +324,14 @@ final class Task implements AutoCloseable {
     }
 
     @Override
+    public boolean readsProtectedRows() {
+      return work.snapshot()
+          .findTable(request.tableId())
+          .filter(table -> resources.scans().readsProtectedRows(table, work.fragment().plan()))
+          .isPresent();
+    }
+
+    @Override
     public void finishTask() {
       Driver driver = takeDriver(work, null);
       runAction(driver.context(), 0, () -> finishOutput(driver));

@@ -5,6 +5,7 @@ import static io.loglake.core.ShortLists.anyMatch;
 
 import com.google.common.collect.Streams;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.expression.ExpressionCompiler;
 import io.loglake.engine.expression.TemporalRewrites;
@@ -59,6 +60,10 @@ public record ScanPipeline(
         : conjuncts.size() == 1
             ? conjuncts.getFirst()
             : new Call("and", conjuncts, DataType.BOOLEAN);
+  }
+
+  public ScanPredicates extractPredicates(TableSchema schema) {
+    return ScanPredicates.extract(schema, scan.columns(), getPredicate());
   }
 
   /** Returns the table column that {@code expression} is, or null. */
