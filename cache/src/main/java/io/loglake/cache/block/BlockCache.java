@@ -155,6 +155,10 @@ public final class BlockCache implements AutoCloseable {
     Gauge.builder("loglake.cache.pinned.bytes", this, BlockCache::measurePinnedBytes)
         .register(registry);
     Gauge.builder("loglake.cache.resident.bytes", BlockMemory::getResidentBytes).register(registry);
+    Gauge.builder("loglake.cache.allocated.bytes", BlockMemory::getAllocatedBytes)
+        .register(registry);
+    Gauge.builder("loglake.cache.recent.bytes", this, cache -> cache.recentBytes)
+        .register(registry);
     Gauge.builder("loglake.cache.resident.limit.bytes", BlockMemory::getLimitBytes)
         .register(registry);
     diskReadBytes = registry.counter("loglake.cache.disk.read.bytes");
@@ -368,9 +372,18 @@ public final class BlockCache implements AutoCloseable {
       allEntries = List.copyOf(entries);
     }
 
-    policy = new EvictionPolicy(hasRecentSharedScan || sharedScanCount.get() > 0);
+    // Scans of a protected day join no pass, so passes then have few members.
+    boolean protectsRecentBlocks = recentBytes > 0 && keepsRecentBlocks();
+    policy =
+        new EvictionPolicy(
+            !protectsRecentBlocks && (hasRecentSharedScan || sharedScanCount.get() > 0));
     hasRecentSharedScan = false;
-    marginalValue = policy.planTiers(allEntries, memory.capacityBytes, disk.capacityBytes);
+    marginalValue =
+        policy.planTiers(
+            allEntries,
+            memory.capacityBytes,
+            protectsRecentBlocks ? (long) (EVICTION_TARGET * getMaxProtectedBytes()) : 0,
+            disk.capacityBytes);
   }
 
   /**
@@ -466,7 +479,9 @@ public final class BlockCache implements AutoCloseable {
 
   /** Returns whether a wide column of {@code sizeBytes} would displace no block that is in use. */
   public boolean hasCapacityForWideColumn(long sizeBytes) {
-    return sizeBytes + memory.usedBytes - idleBytes < WIDE_COLUMN_THRESHOLD * memory.capacityBytes;
+    return !isOvercommitted()
+        && sizeBytes + memory.usedBytes + displacedBytes - idleBytes
+            < WIDE_COLUMN_THRESHOLD * memory.capacityBytes;
   }
 
   public boolean hasFreeDisk() {

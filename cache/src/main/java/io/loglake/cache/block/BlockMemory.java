@@ -89,6 +89,10 @@ final class BlockMemory {
     return ALLOCATOR.getResidentBytes();
   }
 
+  static long getAllocatedBytes() {
+    return ALLOCATOR.getUsedBytes();
+  }
+
   static long getLimitBytes() {
     return Math.max(MIN_LIMIT_BYTES, sumLimits(BlockCache.Limits::nativeBytes));
   }

@@ -126,9 +126,11 @@ record EvictionPolicy(boolean hasSharedScans) {
    * cost least to read from it. A scan that cycles over more data than that then finds the same
    * files in every cycle, and writes none.
    *
+   * @param protectedBytes the memory that recent blocks may take, whatever the value of others
    * @return the value of the best block that does not fit, or 0
    */
-  double planTiers(List<CacheEntry> entries, long memoryBytes, long diskBytes) {
+  double planTiers(
+      List<CacheEntry> entries, long memoryBytes, long protectedBytes, long diskBytes) {
     List<CacheEntry> kept =
         entries.stream()
             .filter(
@@ -139,8 +141,20 @@ record EvictionPolicy(boolean hasSharedScans) {
             .toList();
     double plannedDiskBytes = PLANNED_SHARE * diskBytes;
     double marginalValue = 0;
-    double capacityBytes =
-        (hasSharedScans ? RESIDENT_SHARE : PLANNED_SHARE) * memoryBytes + plannedDiskBytes;
+    double plannedMemoryBytes = (hasSharedScans ? RESIDENT_SHARE : PLANNED_SHARE) * memoryBytes;
+    if (countFitting(kept, plannedDiskBytes, DiskTier.FILE_OVERHEAD_BYTES) < kept.size()) {
+      Set<CacheEntry> protectedEntries = selectProtectedEntries(kept, protectedBytes);
+      if (!protectedEntries.isEmpty()) {
+        kept = kept.stream().filter(entry -> !protectedEntries.contains(entry)).toList();
+        // Scans of old rows pass their blocks through the rest of the memory.
+        plannedMemoryBytes =
+            Math.max(
+                0,
+                RESIDENT_SHARE * memoryBytes
+                    - protectedEntries.stream().mapToLong(entry -> entry.sizeBytes).sum());
+      }
+    }
+    double capacityBytes = plannedMemoryBytes + plannedDiskBytes;
     if (countFitting(kept, capacityBytes, BlockCache.ENTRY_OVERHEAD_BYTES) < kept.size()) {
       kept.forEach(
           entry -> entry.rebuildCostBytes = entry.group.rebuildCostBytes.applyAsLong(entry.key));
@@ -160,6 +174,20 @@ record EvictionPolicy(boolean hasSharedScans) {
     Set<CacheEntry> planned = new ReferenceOpenHashSet<>(kept);
     entries.forEach(entry -> entry.isPlannedForDisk = planned.contains(entry));
     return marginalValue;
+  }
+
+  private Set<CacheEntry> selectProtectedEntries(List<CacheEntry> entries, long protectedBytes) {
+    List<CacheEntry> recent =
+        sortEntries(
+            entries.stream()
+                .filter(
+                    entry ->
+                        protectedBytes > 0
+                            && entry.score > MAX_WIDE_SCORE
+                            && entry.group.isRecent.getAsBoolean()),
+            entry -> -computeValue(entry, DISK_READ_COST_BYTES));
+    return new ReferenceOpenHashSet<>(
+        recent.subList(0, countFitting(recent, protectedBytes, BlockCache.ENTRY_OVERHEAD_BYTES)));
   }
 
   /** Returns whether an evicted index would stay cached, or would save time within one pass. */

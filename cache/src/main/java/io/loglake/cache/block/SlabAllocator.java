@@ -80,6 +80,10 @@ final class SlabAllocator {
     return pages.getSizeBytes();
   }
 
+  synchronized long getUsedBytes() {
+    return usedBytes;
+  }
+
   private Extent takeExtent(long size) {
     Extent minimum = new Extent(0, size);
     TreeSet<Extent> extents = dirtyExtents.ceiling(minimum) != null ? dirtyExtents : cleanExtents;

@@ -132,6 +132,7 @@ public final class SegmentBuilder {
     // A merge sorts by the cached cluster column, and only small segments are likely to be merged.
     if (clusterColumn != null
         && !missing.contains(clusterColumn)
+        && (segment.isRecent() || table.getBlocks().hasFreeMemory())
         && segment.getEstimatedRowCount() < table.getSegmentRows() / 2) {
       missing.add(clusterColumn);
     }
