@@ -86,15 +86,26 @@ final class SlabAllocator {
 
   private Extent takeExtent(long size) {
     Extent minimum = new Extent(0, size);
-    TreeSet<Extent> extents = dirtyExtents.ceiling(minimum) != null ? dirtyExtents : cleanExtents;
-    Extent extent = extents.ceiling(minimum);
+    Extent dirty = dirtyExtents.ceiling(minimum);
+    Extent clean = cleanExtents.ceiling(minimum);
+    // The pages at the ends of a hole stay resident, so a small hole is filled even if it is clean.
+    Extent extent =
+        dirty == null
+                || (clean != null
+                    && clean.size < Math.min(dirty.size, ResidentPages.HUGE_PAGE_BYTES))
+            ? clean
+            : dirty;
     if (extent == null) {
       freeEmptySlabs();
       extent = allocateSlab(Math.max(SLAB_BYTES, roundUp(size, ResidentPages.HUGE_PAGE_BYTES)));
     }
     removeExtent(extent);
     if (extent.size > size) {
-      addExtent(new Extent(extent.address + size, extent.size - size), extents);
+      // The first write to a huge page also makes a part of the rest resident.
+      boolean isDirty = extent.equals(dirty) || extent.size >= ResidentPages.HUGE_PAGE_BYTES;
+      addExtent(
+          new Extent(extent.address + size, extent.size - size),
+          isDirty ? dirtyExtents : cleanExtents);
     }
     return new Extent(extent.address, size);
   }

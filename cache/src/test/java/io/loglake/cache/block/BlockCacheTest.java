@@ -107,7 +107,12 @@ class BlockCacheTest {
               IntStream.range(0, 20).mapToObj(_ -> cache.shouldBuildIndex(group, new TestKey(0))))
           .containsOnly(false);
       BlockKey neverBuilt = new BlockKey.Index() {};
-      assertThat(cache.shouldBuildIndex(group, neverBuilt)).isFalse();
+      BlockGroup recent =
+          new BlockGroup(() -> BlockGroup.Retention.NORMAL, () -> true, _ -> 0, _ -> false);
+      assertThat(cache.shouldBuildIndex(recent, neverBuilt)).isFalse();
+      assertThat(cache.shouldBuildIndex(recent, neverBuilt)).isTrue();
+      assertThat(IntStream.range(0, 31).mapToObj(_ -> cache.shouldBuildIndex(group, neverBuilt)))
+          .containsOnly(false);
       assertThat(cache.shouldBuildIndex(group, neverBuilt)).isTrue();
 
       cache.dropGroup(costlyGroup);
