@@ -71,8 +71,7 @@ public final class SegmentReader implements AutoCloseable {
   private static final int DISK_READ_DISCOUNT = 2;
 
   /**
-   * Recent segments below this part of the target size are replaced too soon to have a request
-   * history.
+   * Segments below this part of the target size are replaced too soon to have a request history.
    */
   private static final int MAX_ALWAYS_INDEXED_DIVISOR = 20;
 
@@ -261,9 +260,10 @@ public final class SegmentReader implements AutoCloseable {
     BlockKey qualifiedKey = codecs.qualifyKey(blockKey);
     return blocks.containsKey(blockKey)
         || (segment.getEstimatedRowCount() < table.segmentRows / MAX_ALWAYS_INDEXED_DIVISOR
-            && !hasRareColumn
-            && !segment.getBlocks().wasEvicted(qualifiedKey)
-            && segment.isRecent())
+            && (!table.blocks.hasRecentBlocks()
+                || (segment.isRecent()
+                    && !hasRareColumn
+                    && !segment.getBlocks().wasEvicted(qualifiedKey))))
         || table.blocks.shouldBuildIndex(segment.getBlocks(), qualifiedKey);
   }
 

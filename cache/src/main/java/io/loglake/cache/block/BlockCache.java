@@ -373,7 +373,7 @@ public final class BlockCache implements AutoCloseable {
     }
 
     // Scans of a protected day join no pass, so passes then have few members.
-    boolean protectsRecentBlocks = recentBytes > 0 && keepsRecentBlocks();
+    boolean protectsRecentBlocks = hasRecentBlocks() && keepsRecentBlocks();
     policy =
         new EvictionPolicy(
             !protectsRecentBlocks && (hasRecentSharedScan || sharedScanCount.get() > 0));
@@ -418,8 +418,8 @@ public final class BlockCache implements AutoCloseable {
     if (hasFreeMemory() || group.contains(key)) {
       return true;
     }
-    boolean isRecent = group.isRecent.getAsBoolean();
-    if (isRecent && !isOvercommitted()) {
+    boolean isOld = hasRecentBlocks() && !group.isRecent.getAsBoolean();
+    if (!isOld && !isOvercommitted()) {
       return true;
     }
     CacheEntry entry = group.entries.get(key);
@@ -434,7 +434,7 @@ public final class BlockCache implements AutoCloseable {
     }
     boolean isRepeated = entry.score > 0;
     entry.score += 1;
-    if (!isRecent && entry.score < MIN_OLD_INDEX_SCORE) {
+    if (isOld && entry.score < MIN_OLD_INDEX_SCORE) {
       return false;
     }
     if (entry.sizeBytes == 0) {
@@ -464,6 +464,11 @@ public final class BlockCache implements AutoCloseable {
   /** Returns the limit of all blocks, including those that only readers reference. */
   public long getResidentLimitBytes() {
     return BlockMemory.getLimitBytes();
+  }
+
+  /** Returns whether scans repeatedly read rows of the last day. */
+  public boolean hasRecentBlocks() {
+    return recentBytes > 0;
   }
 
   /** Returns whether misses, if there are any, are mostly of rows before the last day. */

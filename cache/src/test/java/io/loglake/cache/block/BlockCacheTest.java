@@ -91,6 +91,24 @@ class BlockCacheTest {
   }
 
   @Test
+  void indexesOldRowsInAFullCacheOnlyAfterManyRequests() {
+    BlockGroup recent =
+        new BlockGroup(() -> BlockGroup.Retention.NORMAL, () -> true, _ -> 0, _ -> false);
+    BlockKey index = new BlockKey.Index() {};
+    try (BlockCache cache = createCache(10, 0)) {
+      Block block = Block.allocate(new long[0], 9L * BLOCK_BYTES);
+      cache.insertBlock(recent, new TestKey(0), block, 5);
+      block.release();
+      cache.decayScores(Duration.ZERO);
+
+      assertThat(cache.shouldBuildIndex(recent, index)).isTrue();
+      assertThat(IntStream.range(0, 31).mapToObj(_ -> cache.shouldBuildIndex(group, index)))
+          .containsOnly(false);
+      assertThat(cache.shouldBuildIndex(group, index)).isTrue();
+    }
+  }
+
+  @Test
   void refusesEvictedIndexThatWouldBeEvictedAgain() {
     BlockGroup costlyGroup =
         new BlockGroup(() -> BlockGroup.Retention.NORMAL, () -> false, _ -> 1 << 20, _ -> false);
@@ -107,12 +125,7 @@ class BlockCacheTest {
               IntStream.range(0, 20).mapToObj(_ -> cache.shouldBuildIndex(group, new TestKey(0))))
           .containsOnly(false);
       BlockKey neverBuilt = new BlockKey.Index() {};
-      BlockGroup recent =
-          new BlockGroup(() -> BlockGroup.Retention.NORMAL, () -> true, _ -> 0, _ -> false);
-      assertThat(cache.shouldBuildIndex(recent, neverBuilt)).isFalse();
-      assertThat(cache.shouldBuildIndex(recent, neverBuilt)).isTrue();
-      assertThat(IntStream.range(0, 31).mapToObj(_ -> cache.shouldBuildIndex(group, neverBuilt)))
-          .containsOnly(false);
+      assertThat(cache.shouldBuildIndex(group, neverBuilt)).isFalse();
       assertThat(cache.shouldBuildIndex(group, neverBuilt)).isTrue();
 
       cache.dropGroup(costlyGroup);

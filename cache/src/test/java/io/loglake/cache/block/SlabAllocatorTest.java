@@ -41,6 +41,31 @@ class SlabAllocatorTest {
   }
 
   @Test
+  void usesMostOfItsLimitWhileSmallBlocksAreReplaced() {
+    SlabAllocator allocator = new SlabAllocator();
+    long limitBytes = 128 << 20;
+    Random random = new Random(1);
+    List<Map.Entry<Long, Long>> allocations = new ArrayList<>();
+    long minUsedBytes = limitBytes;
+    for (int index = 0; index < 50_000; index++) {
+      long size = (long) Math.pow(1 << 20, random.nextDouble());
+      OptionalLong address = allocator.tryAllocate(size, limitBytes);
+      while (address.isEmpty()) {
+        minUsedBytes = Math.min(minUsedBytes, allocator.getUsedBytes());
+        for (int count = allocations.size() / 20; count > 0; count--) {
+          Map.Entry<Long, Long> evicted = allocations.remove(random.nextInt(allocations.size()));
+          allocator.free(evicted.getKey(), evicted.getValue());
+        }
+        address = allocator.tryAllocate(size, limitBytes);
+      }
+      allocations.add(Map.entry(address.getAsLong(), size));
+    }
+    allocations.forEach(allocation -> allocator.free(allocation.getKey(), allocation.getValue()));
+
+    assertThat(minUsedBytes).isBetween(limitBytes / 5 * 4, limitBytes - 1);
+  }
+
+  @Test
   void releasesFragmentedPagesAtTheLimitAndKeepsLiveBytes() {
     SlabAllocator allocator = new SlabAllocator();
     long limitBytes = 200 << 20;
