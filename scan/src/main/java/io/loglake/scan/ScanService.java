@@ -11,10 +11,13 @@ import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.PlanSource;
 import io.loglake.scan.filter.UsageTracker;
+import io.loglake.scan.reuse.ReusePath;
+import io.loglake.scan.reuse.ReusePolicy;
 import io.loglake.scan.streaming.PathSelector;
 import io.loglake.scan.streaming.StreamingPolicy;
 import io.loglake.scan.task.ScanPipeline;
@@ -45,18 +48,27 @@ public class ScanService implements AutoCloseable {
           "auto",
           text -> StreamingPolicy.valueOf(text.toUpperCase(Locale.ROOT)),
           "Which scans read Parquet pages without the cache: always, never, or auto for those where that costs less than loading the missing blocks");
+  public static final Setting<ReusePolicy> RESULT_REUSE =
+      new Setting<>(
+          "scan.result_reuse",
+          "auto",
+          text -> ReusePolicy.valueOf(text.toUpperCase(Locale.ROOT)),
+          "Which aggregates store and reuse the exact partial results of unchanged files: always, never, or auto for repeated ones where that costs less than a scan");
   public static final List<Setting<?>> SETTINGS =
       Stream.concat(
-              CacheSettings.SETTINGS.stream(), Stream.of(KERNELS, ADAPTIVE_INDEXES, STREAMING))
+              CacheSettings.SETTINGS.stream(),
+              Stream.of(KERNELS, ADAPTIVE_INDEXES, STREAMING, RESULT_REUSE))
           .toList();
 
   private final SegmentCache cache;
   private final ScanResources resources;
   private final StreamingPolicy streamingPolicy;
+  private final ReusePolicy reusePolicy;
   private volatile boolean isRunningWarmUp;
 
   public ScanService(NodeContext node, ObjectStore store) {
     streamingPolicy = node.settings().get(STREAMING);
+    reusePolicy = node.settings().get(RESULT_REUSE);
     cache = new SegmentCache(node, store);
     resources =
         new ScanResources(
@@ -81,9 +93,28 @@ public class ScanService implements AutoCloseable {
    * of other tables.
    */
   public PlanSource createSource(TableSnapshot snapshot, List<Shard> shards, QueryContext context) {
-    return createSource(snapshot, shards, context, streamingPolicy);
+    TableCache table = cache.getTable(snapshot);
+    ReusePath reusePath =
+        new ReusePath(
+            reusePolicy,
+            (files, shard) -> createSource(files, List.of(shard), context, streamingPolicy));
+    PlanSource reusingSource =
+        new LeasingSource(
+            table,
+            dictionaries ->
+                node ->
+                    reusePath.tryOpen(
+                        new ScanScope(
+                            table, dictionaries, snapshot, shards, List.of(), context, resources),
+                        node));
+    PlanSource scanningSource = createSource(snapshot, shards, context, streamingPolicy);
+    return node ->
+        reusingSource.tryOpen(node) instanceof BatchStream rows
+            ? rows
+            : scanningSource.tryOpen(node);
   }
 
+  /** Returns a source that reuses no partial results. */
   PlanSource createSource(
       TableSnapshot snapshot, List<Shard> shards, QueryContext context, StreamingPolicy policy) {
     TableCache table = cache.getTable(snapshot);

@@ -88,6 +88,10 @@ public final class FileSet {
     return files;
   }
 
+  public long getEstimatedRowCount() {
+    return estimatedRowCount;
+  }
+
   public long getMaxTimeMillis() {
     return maxTimeMillis;
   }

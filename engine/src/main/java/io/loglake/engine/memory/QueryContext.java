@@ -100,6 +100,7 @@ public interface QueryContext {
     PATH_DECODED_FILTER("condition on decoded rows"),
     PATH_LATEST_ROWS("search for the time of the last row"),
     PATH_ROWS("rows for the generic engine"),
+    PATH_REUSED("stored partial results of unchanged files"),
     PATH_STREAMED("pages streamed without the cache"),
     DECLINED_FUNCTION("no kernel for an aggregate function or its arguments"),
     DECLINED_GROUPS("no kernel for the GROUP BY expressions"),

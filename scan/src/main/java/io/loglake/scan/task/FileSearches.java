@@ -51,7 +51,7 @@ public final class FileSearches {
   }
 
   /** Returns the columns that the expressions of {@code pipeline} refer to. */
-  static List<Column> listReferencedColumns(ScanPipeline pipeline) {
+  public static List<Column> listReferencedColumns(ScanPipeline pipeline) {
     return Stream.concat(pipeline.conjuncts().stream(), pipeline.outputs().stream())
         .flatMapToInt(expression -> Expressions.findColumns(expression).stream())
         .distinct()

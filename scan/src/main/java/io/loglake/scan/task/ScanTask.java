@@ -6,6 +6,7 @@ import io.loglake.cache.ReadContext;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.ShardView;
 import io.loglake.cache.TableCache;
+import io.loglake.cache.shard.UnpublishedSnapshot;
 import io.loglake.cache.shard.ValueSegments;
 import io.loglake.core.CpuAccount;
 import io.loglake.core.ErrorCode;
@@ -316,6 +317,9 @@ public final class ScanTask implements ReadContext {
    * segment may match.
    */
   public boolean recoverFrom(LogLakeException failure) {
+    if (snapshot instanceof UnpublishedSnapshot) {
+      return false;
+    }
     String message = String.valueOf(failure.getMessage());
     boolean hasNewFile = false;
     for (ShardView view :
