@@ -12,7 +12,7 @@ public final class CacheSettings {
       Setting.ofBytes(
           "cache.memory_size",
           "0",
-          "Native memory for cached data; 0 takes 85% of the query role's share");
+          "Native memory for cached data, its dictionaries and its loads; 0 takes 85% of the query role's share");
   public static final Setting<Optional<Long>> DISK_SIZE =
       new Setting<>(
           "cache.disk_size",
