@@ -13,7 +13,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Compares queries that reuse partial results with ones that a volatile condition keeps from it. */
+/**
+ * Compares queries that reuse partial results with ones that a volatile condition keeps from it.
+ */
 class ReusedResultsTest {
   private static final List<String> TIME_ZONES = List.of("UTC", "America/New_York", "Asia/Kolkata");
   private static final List<String> QUERIES =
@@ -28,9 +30,15 @@ class ReusedResultsTest {
 
   @Test
   void answersEquallyAfterChangesOfRowsSchemaTimeZoneAndGrants() throws SQLException {
-    try (TestCluster cluster = TestCluster.start(TestCluster.SMALL.withSetting("scan.result_reuse", "always").withSetting("cache.segment_rows", "300").withSetting("compaction.level0_delay", "5s"));
+    try (TestCluster cluster =
+            TestCluster.start(
+                TestCluster.SMALL
+                    .withSetting("scan.result_reuse", "always")
+                    .withSetting("cache.segment_rows", "300")
+                    .withSetting("compaction.level0_delay", "5s"));
         Connection admin = cluster.connect()) {
-      cluster.execute("CREATE TABLE events (user_id BIGINT, at TIMESTAMPTZ(3), kind INTEGER, amount INTEGER, other INTEGER) WITH (time_column = 'at', bucket_by = 'user_id')");
+      cluster.execute(
+          "CREATE TABLE events (user_id BIGINT, at TIMESTAMPTZ(3), kind INTEGER, amount INTEGER, other INTEGER) WITH (time_column = 'at', bucket_by = 'user_id')");
       for (int day = 8; day < 12; day++) {
         cluster.execute(createInsert(day));
       }
@@ -51,12 +59,15 @@ class ReusedResultsTest {
       cluster.execute("CREATE USER partner PASSWORD 'secret' ROLE restricted");
       cluster.execute("CREATE VIEW visible AS SELECT * FROM events WHERE user_id < 20");
       cluster.execute("GRANT SELECT ON visible TO partner");
-      try (Connection partner = SqlConnections.connect(cluster.getSqlUrl().replaceFirst("//.*@", "//partner:secret@"))) {
+      try (Connection partner =
+          SqlConnections.connect(cluster.getSqlUrl().replaceFirst("//.*@", "//partner:secret@"))) {
         compareQueries(partner, "visible");
         cluster.execute("REVOKE SELECT ON visible FROM partner");
         for (String relation : List.of("visible", "events")) {
           assertThatThrownBy(() -> queryRows(partner, QUERIES.getFirst().formatted(relation)))
-              .isInstanceOfSatisfying(SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("42501"));
+              .isInstanceOfSatisfying(
+                  SQLException.class,
+                  failure -> assertThat(failure.getSQLState()).isEqualTo("42501"));
         }
       }
     }
@@ -65,8 +76,18 @@ class ReusedResultsTest {
   /** New York changes to daylight saving time on day 10. */
   private String createInsert(int day) {
     return IntStream.range(0, 200)
-        .mapToObj(_ -> "(%d, '2024-03-%02d %02d:%02d:00+00', %d, %d)".formatted(random.nextInt(60), day, random.nextInt(24), random.nextInt(60), random.nextInt(6), random.nextInt(30)))
-        .collect(Collectors.joining(", ", "INSERT INTO events (user_id, at, kind, amount) VALUES ", ""));
+        .mapToObj(
+            _ ->
+                "(%d, '2024-03-%02d %02d:%02d:00+00', %d, %d)"
+                    .formatted(
+                        random.nextInt(60),
+                        day,
+                        random.nextInt(24),
+                        random.nextInt(60),
+                        random.nextInt(6),
+                        random.nextInt(30)))
+        .collect(
+            Collectors.joining(", ", "INSERT INTO events (user_id, at, kind, amount) VALUES ", ""));
   }
 
   private void compareQueries(Connection connection, String relation) throws SQLException {
@@ -75,13 +96,19 @@ class ReusedResultsTest {
         statement.execute("SET TIME ZONE '" + timeZone + "'");
       }
       for (String query : QUERIES) {
-        String rows = "%s WHERE at >= '2024-03-%02d %02d:00:00'".formatted(relation, random.nextInt(7, 10), random.nextInt(24));
+        String rows =
+            "%s WHERE at >= '2024-03-%02d %02d:00:00'"
+                .formatted(relation, random.nextInt(7, 10), random.nextInt(24));
         String reusing = query.formatted(rows);
         String scanning = query.formatted(rows + " AND random() < 2");
-        assertThat(queryRows(connection, reusing)).as("timeZone=%s, sql=%s", timeZone, reusing).isEqualTo(queryRows(connection, scanning));
+        assertThat(queryRows(connection, reusing))
+            .as("timeZone=%s, sql=%s", timeZone, reusing)
+            .isEqualTo(queryRows(connection, scanning));
         if (timeZone.equals("UTC")) {
-          assertThat(queryRows(connection, "EXPLAIN ANALYZE " + reusing)).anyMatch(line -> line.contains("stored partial results"));
-          assertThat(queryRows(connection, "EXPLAIN ANALYZE " + scanning)).noneMatch(line -> line.contains("stored partial results"));
+          assertThat(queryRows(connection, "EXPLAIN ANALYZE " + reusing))
+              .anyMatch(line -> line.contains("stored partial results"));
+          assertThat(queryRows(connection, "EXPLAIN ANALYZE " + scanning))
+              .noneMatch(line -> line.contains("stored partial results"));
         }
       }
     }

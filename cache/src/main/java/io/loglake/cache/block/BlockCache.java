@@ -103,14 +103,10 @@ public final class BlockCache implements AutoCloseable {
   /** About the size of the blocks in memory that no recent query has requested. */
   private volatile long idleBytes;
 
-  /** About the size of the reused blocks, cached or not, that have rows of the last day. */
-  private volatile long recentBytes;
+  private volatile WorkingSet workingSet = new WorkingSet(0, 0);
 
   /** The capacity that loads, readers and fragmentation have lately taken from the memory tier. */
   private volatile long displacedBytes;
-
-  /** About the size of the other reused blocks. */
-  private volatile long oldBytes;
 
   /** The native memory that readers leave beyond the capacity of the memory tier. */
   private long reserveBytes;
@@ -157,7 +153,7 @@ public final class BlockCache implements AutoCloseable {
     Gauge.builder("loglake.cache.resident.bytes", BlockMemory::getResidentBytes).register(registry);
     Gauge.builder("loglake.cache.allocated.bytes", BlockMemory::getAllocatedBytes)
         .register(registry);
-    Gauge.builder("loglake.cache.recent.bytes", this, cache -> cache.recentBytes)
+    Gauge.builder("loglake.cache.recent.bytes", this, cache -> cache.workingSet.recentBytes())
         .register(registry);
     Gauge.builder("loglake.cache.resident.limit.bytes", BlockMemory::getLimitBytes)
         .register(registry);
@@ -345,14 +341,9 @@ public final class BlockCache implements AutoCloseable {
             .mapToLong(entry -> entry.sizeBytes)
             .sum();
     displacedBytes = (long) (factor * displacedBytes);
-    long reusedBytes = 0;
-    long reusedRecentBytes = 0;
+    workingSet = WorkingSet.measureEntries(entries);
     for (Iterator<CacheEntry> iterator = entries.iterator(); iterator.hasNext(); ) {
       CacheEntry entry = iterator.next();
-      if (entry.score >= EvictionPolicy.MIN_REUSED_SCORE && !entry.key.isWide()) {
-        reusedBytes += entry.sizeBytes;
-        reusedRecentBytes += entry.group.isRecent.getAsBoolean() ? entry.sizeBytes : 0;
-      }
       entry.score *= factor;
       entry.slowScore *= slowFactor;
       if (!entry.group.contains(entry.key)
@@ -361,8 +352,6 @@ public final class BlockCache implements AutoCloseable {
         iterator.remove();
       }
     }
-    recentBytes = reusedRecentBytes;
-    oldBytes = reusedBytes - reusedRecentBytes;
   }
 
   /** Decides again which blocks belong on disk, and which indexes are worth building. */
@@ -457,7 +446,7 @@ public final class BlockCache implements AutoCloseable {
       entry.rebuildCostBytes = rebuildCostBytes;
       entry.addScore(1);
       return policy.estimateReadsPerLoad(
-          entry, marginalValue, recentBytes < getMaxProtectedBytes());
+          entry, marginalValue, workingSet.recentBytes() < getMaxProtectedBytes());
     }
   }
 
@@ -468,12 +457,12 @@ public final class BlockCache implements AutoCloseable {
 
   /** Returns whether scans repeatedly read rows of the last day. */
   public boolean hasRecentBlocks() {
-    return recentBytes > 0;
+    return workingSet.recentBytes() > 0;
   }
 
   /** Returns whether misses, if there are any, are mostly of rows before the last day. */
   public boolean keepsRecentBlocks() {
-    return recentBytes <= Math.max(getMaxProtectedBytes(), oldBytes);
+    return workingSet.recentBytes() <= Math.max(getMaxProtectedBytes(), workingSet.oldBytes());
   }
 
   /** Notes that {@code count} shared scans have started, or ended if it is negative. */
