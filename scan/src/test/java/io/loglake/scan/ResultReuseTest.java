@@ -128,7 +128,7 @@ class ResultReuseTest {
 
   private static void appendDay(TestTable table, int day, int level) {
     long startMillis = START_MILLIS + day * DAY_MILLIS;
-    EventBatchBuilder builder = new EventBatchBuilder(30_000);
+    EventBatchBuilder builder = new EventBatchBuilder(60_000);
     new EventGenerator(1, 100, 300, false, 0)
         .generateEvents(
             startMillis,
