@@ -14,31 +14,37 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [The control plane at 1,000 nodes: relays and fewer deltas](design/catalog-relays.md)
 - [Catalog: state size, garbage collection and fan-out](design/catalog-state.md)
 - [Compaction: a distributed shuffle with two rewrites](design/compaction.md)
+- [Daily files](design/daily-files.md)
 - [A restore never infers](design/explicit-restore.md)
 - [File format: our own Parquet encoder and index](design/file-format.md)
 - [File layout: one packed file per checkpoint, key first](design/file-layout.md)
 - [Millisecond timestamps and Iceberg](design/iceberg-timestamps.md)
 - [Locality, unreachable files and the pace of recovery](design/locality.md)
+- [Paced merges](design/paced-merges.md)
 - [Secondary indexes: rare partition values and ids](design/secondary-indexes.md)
 - [Sort order: bucket key first](design/sort-order.md)
+- [A text index in daily files](design/text-index.md)
 
 ## Kafka, ingest and import
 
+- [The wall time of a backlog, and the CPU of ingest with compaction](design/backlog-wall-time.md)
+- [Bulk loads and large results](design/bulk-loads.md)
 - [Checkpoints: one packed file, every 10 seconds, without a barrier](design/checkpoints.md)
 - [An import commits its own files (rule 4)](design/import-commits-its-own-files.md)
 - [Exactly-once import](design/import.md)
 - [The writer's hot path](design/ingest-hot-path.md)
 - [A Kafka disk is unverified until something outside it confirms it](design/kafka-disk-verification.md)
 - [Bundled Kafka nodes with an empty or old disk](design/kafka-recovery.md)
+- [Quiet tables: no permanent reader, and a longer interval](design/quiet-tables.md)
 - [A source position names content](design/source-positions.md)
 - [Source topics, stalls and the clock of retention](design/source-topics.md)
 
 ## Cache
 
 - [Memory limits in the merged cache](design/cache-memory-limits.md)
+- [The cache of a table that is ten times larger](design/cache-of-a-long-table.md)
 - [Cache policy: cold loads, standby data, restarts and eviction](design/cache-policy.md)
 - [Capped caches on separate machines](design/capped-caches.md)
-- [Streamed scans](design/streamed-scans.md)
 - [Cold starts, old files and rare columns](design/cold-start.md)
 - [Cache bytes and load time per row](design/column-layout.md)
 - [Derived columns](design/derived-columns.md)
@@ -46,7 +52,9 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [New files at 850 query nodes: push the slices](design/fresh-file-reads.md)
 - [The cost of live segments](design/live-segments.md)
 - [The cost of a cache miss](design/loads.md)
+- [Reuse of partial results](design/reused-results.md)
 - [Shared scans and cheaper loads](design/shared-scans.md)
+- [Streamed scans](design/streamed-scans.md)
 - [Wide text](design/wide-text.md)
 
 ## Scan kernels
@@ -59,6 +67,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [One aggregate path for any groups and measures](design/general-aggregates.md)
 - [One funnel kernel for every unit, group and mode](design/general-funnel-kernel.md)
 - [Joins and cohorts under the scan kernels](design/joins-and-cohorts.md)
+- [Queries in key order, and samples](design/key-order.md)
 - [Lookups: latency beside scans, and CPU time](design/lookups.md)
 - [The CPU cost of a scan at peak](design/peak-scan-cost.md)
 - [Scan kernels: runs, batched misses and a span index](design/scan-kernels.md)
@@ -68,7 +77,9 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 
 - [Distributed execution](design/distributed-execution.md)
 - [Engine operators: hashing, memory and checking](design/engine-operators.md)
+- [Fair shares for each user](design/fair-shares.md)
 - [Fan-out: the cost of a scan that grows with the node count](design/fan-out.md)
+- [The fixed cost of a scan on a node](design/fixed-scan-cost.md)
 - [One memory budget per process](design/memory-budget.md)
 - [Message overhead: packets and thread wake-ups](design/message-overhead.md)
 - [Memory limits and hedges in the merged query module](design/query-memory-after-the-merge.md)
@@ -105,6 +116,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [The cost of all correctness fixes together](design/cost-of-fixes.md)
 - [What the merge of 451359f costs in speed](design/cost-of-the-merge.md)
 - [Benchmarks of earlier commits](design/earlier-benchmarks.md)
+- [The peak at full size](design/full-size-peak.md)
 - [Design of the history benchmark and the analysis class](design/history-benchmark.md)
 - [History check with crashes of all Kafka nodes](design/history-check-kafka-crashes.md)
 - [History check with long faults](design/history-check-long-faults.md)

@@ -1,4 +1,4 @@
-# Kafka halted the process during a clean shutdown
+# KH1: Kafka halted the process during a clean shutdown
 
 One full test run lost a JVM with exit code 1, just after a broker's shutdown. The message was lost with Surefire's buffer, and 474 restarts in six parallel JVMs did not repeat it.
 
