@@ -53,3 +53,20 @@ Values were boxed and formatted as strings. `TextColumn` writes them into the me
 The last row also includes other changes of the same hour, such as fewer shards. By step, on a busy machine, that `COPY` took 19.3 and 21.6 CPU seconds at first, and 11.7 and 12.6
 without boxing, beside DuckDB's 8.2 to 8.6 for a CSV file. **Wrong guess:** removing the virtual calls too gave no measurable gain (14.5 and 15.2, beside 12.0 and 10.8).
 An array for dictionary codes and presized buffers in `BatchCodec` (about 6% of a profile) were not timed by themselves. Sending a node's own task output through RPC still takes about 15%.
+
+## Independent test
+
+On a running cluster, without faults:
+
+| Tried | Result |
+|---|---|
+| 18 Arrow types into 9 column types; 17 codec and encoding variants from pyarrow and DuckDB, by two imports at once; Hive escapes; truncated, empty and corrupt files | As documented, except for the cases below |
+| `COPY FROM` beside PostgreSQL: boundary values, 500 generated inputs, and 30,000 rows in seven sets of options | Equal, apart from the documented type differences. A final backslash and an unclosed quote in the header are errors only here. |
+| `COPY TO` of those rows in six time zones | The same bytes as PostgreSQL |
+| 204 generated transactions with large inserts, `CREATE TABLE AS`, deletes and savepoints | Equal to PostgreSQL, but about half ended early with `0A000` for reading a table after its DDL |
+
+Two bugs had one cause: a field that could convert directly went through JSON. A NULL in a `NOT NULL` column made the other rows of its batch
+store the `FLOAT` 0.1 as 0.1 instead of 0.10000000149011612, and rejected their NaN. A `PATH` column that read a text field removed the outer whitespace
+from the text column of the same field. A direct conversion now takes precedence. NaN that a `PATH` reads from a struct is still rejected.
+
+A symbolic link such as `latest` to a `name=value` directory gives its files another identity, so importing both paths saves their rows twice.

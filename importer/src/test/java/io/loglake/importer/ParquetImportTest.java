@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.importer.FileImporter.Result;
 import io.loglake.writer.TestCluster;
@@ -36,7 +37,7 @@ class ParquetImportTest {
   @TempDir private static Path clusterDirectory;
   private static TestCluster cluster;
 
-  private final String tableName = "events_" + TABLE_SEQUENCE.incrementAndGet();
+  private String tableName = "events_" + TABLE_SEQUENCE.incrementAndGet();
   private final List<String> messages = new ArrayList<>();
   @TempDir private Path directory;
 
@@ -177,6 +178,44 @@ class ParquetImportTest {
 
     assertThatThrownBy(() -> importPath(cluster.catalog, directory))
         .hasMessageContaining("at most 64 levels");
+  }
+
+  @Test
+  void keepsFloatsExactInABatchWithANullViolation() throws Exception {
+    replaceTable(new Catalog.ColumnDefinition("ratio", DataType.DOUBLE, false));
+    writeFile("ratios.parquet", "SELECT unnest(['0.1', 'nan', NULL, '-inf'])::float AS ratio");
+
+    assertThat(importPath(cluster.catalog, directory)).isEqualTo(new Result(3, 1, 0));
+    assertThat(messages)
+        .anyMatch(message -> message.contains("row 3 is rejected: Column ratio is NOT NULL"));
+    assertThat(readColumn(0))
+        .containsExactlyInAnyOrder((double) 0.1f, Double.NaN, Double.NEGATIVE_INFINITY);
+  }
+
+  @Test
+  void keepsTextUnchangedIfAPathColumnReadsIt() throws Exception {
+    replaceTable(
+        new Catalog.ColumnDefinition("body", DataType.VARCHAR, true),
+        new Catalog.ColumnDefinition("id", DataType.BIGINT, true, false, "body.id"));
+    String body = " {\"id\": 7}\n";
+    writeFile("bodies.parquet", "SELECT '%s' AS body".formatted(body));
+
+    importPath(cluster.catalog, directory);
+
+    assertThat(readColumn(0)).containsExactly(body);
+    assertThat(readColumn(1)).containsExactly(7L);
+  }
+
+  private void replaceTable(Catalog.ColumnDefinition... columns) {
+    tableName += "_custom";
+    cluster.catalog.createTable(tableName, List.of(columns), Map.of());
+  }
+
+  private List<Object> readColumn(int columnIndex) {
+    Column column = cluster.getTable(tableName).getDefinition().schema().columns().get(columnIndex);
+    return cluster.readRows(cluster.getFiles(tableName), List.of(column)).stream()
+        .map(List::getFirst)
+        .toList();
   }
 
   private Path writeFile(String name, String query) throws Exception {

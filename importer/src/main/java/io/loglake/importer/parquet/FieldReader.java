@@ -1,18 +1,20 @@
 package io.loglake.importer.parquet;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.FieldPath;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.ColumnVector;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one top-level field of a row group, and converts it to its columns. Not thread-safe. */
@@ -94,29 +96,46 @@ final class FieldReader {
     return new Rows(source, convertValues(source));
   }
 
+  /** A direct conversion takes precedence, because JSON keeps neither NaN nor outer whitespace. */
   private JsonConversion.Result convertValues(FieldValues source) {
-    boolean hasNestedPath = columns.stream().anyMatch(this::hasNestedPath);
-    if (!hasNestedPath) {
-      List<ColumnVector> vectors =
-          columns.stream()
-              .flatMap(
-                  column ->
-                      Stream.ofNullable(DirectConversions.tryConvert(source, column.type()))
-                          .filter(
-                              vector ->
-                                  column.nullable()
-                                      || IntStream.range(0, vector.size())
-                                          .noneMatch(vector::isNull)))
-              .toList();
-      if (vectors.size() == columns.size()) {
-        return new JsonConversion.Result(vectors, Map.of());
+    Map<Column, ColumnVector> vectorsByColumn = new HashMap<>();
+    for (Column column : columns) {
+      if (!hasNestedPath(column)
+          && DirectConversions.tryConvert(source, column.type()) instanceof ColumnVector vector) {
+        vectorsByColumn.put(column, vector);
       }
     }
+    if (vectorsByColumn.size() == columns.size()) {
+      List<ColumnVector> vectors = columns.stream().map(vectorsByColumn::get).toList();
+      return new JsonConversion.Result(vectors, findNullViolations(vectors.getFirst()));
+    }
     boolean parsesText =
-        hasNestedPath || columns.stream().anyMatch(column -> column.type().kind() == TypeKind.MAP);
-    return jsonConversion
-        .get()
-        .convertRows(source.getRowCount(), (json, row) -> source.writeRow(json, row, parsesText));
+        columns.stream()
+            .anyMatch(column -> hasNestedPath(column) || column.type().kind() == TypeKind.MAP);
+    JsonConversion.Result result =
+        jsonConversion
+            .get()
+            .convertRows(
+                source.getRowCount(), (json, row) -> source.writeRow(json, row, parsesText));
+    return new JsonConversion.Result(
+        Streams.zip(columns.stream(), result.vectors().stream(), vectorsByColumn::getOrDefault)
+            .toList(),
+        result.reasonsByRow());
+  }
+
+  /** Returns the reason for each row in which {@code values} violates a NOT NULL constraint. */
+  private Map<Integer, String> findNullViolations(ColumnVector values) {
+    if (columns.stream().allMatch(Column::nullable)
+        || IntStream.range(0, values.size()).noneMatch(values::isNull)) {
+      return Map.of();
+    }
+    JsonConversion.Result nullResult =
+        jsonConversion.get().convertRows(1, (json, _) -> json.writeNull());
+    String reason = Objects.requireNonNull(nullResult.reasonsByRow().get(0));
+    return IntStream.range(0, values.size())
+        .filter(values::isNull)
+        .boxed()
+        .collect(Collectors.toMap(row -> row, _ -> reason));
   }
 
   private boolean hasNestedPath(Column column) {
