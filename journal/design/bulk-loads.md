@@ -63,7 +63,7 @@ On a running cluster, without faults:
 | 18 Arrow types into 9 column types; 17 codec and encoding variants from pyarrow and DuckDB, by two imports at once; Hive escapes; truncated, empty and corrupt files | As documented, except for the cases below |
 | `COPY FROM` beside PostgreSQL: boundary values, 500 generated inputs, and 30,000 rows in seven sets of options | Equal, apart from the documented type differences. A final backslash and an unclosed quote in the header are errors only here. |
 | `COPY TO` of those rows in six time zones | The same bytes as PostgreSQL |
-| 204 generated transactions with large inserts, `CREATE TABLE AS`, deletes and savepoints | Equal to PostgreSQL, but about half ended early with `0A000` for reading a table after its DDL |
+| 204 generated transactions with large inserts, `CREATE TABLE AS`, deletes and savepoints | Equal to PostgreSQL, but 127 ended early with `0A000` for reading a table after its DDL |
 
 Two bugs had one cause: a field that could convert directly went through JSON. A NULL in a `NOT NULL` column made the other rows of its batch
 store the `FLOAT` 0.1 as 0.1 instead of 0.10000000149011612, and rejected their NaN. A `PATH` column that read a text field removed the outer whitespace
