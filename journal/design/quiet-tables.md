@@ -58,3 +58,20 @@ The first two were fixed as described, and not profiled again.
 
 100 quiet tables on three brokers received 6,000 records while a writer was killed, a broker was killed, and the other writer was paused for 40 s. The load average was above 100.
 Every table had each id once. The delay was 50.5 s at p99 and 61.8 s at most.
+
+## A recorded history
+
+Seven runs of 2.5 to 5 minutes, on eight processes with shortened compaction delays, found no lost, repeated or changed row and no wrong answer. The checker detected its 12 planted violations in each.
+
+| Part | Load | Check |
+|---|---|---|
+| 26 quiet tables, two on shared topics | Bursts above the quiet rate, committed and aborted transactions, added columns and partitions, trimming; in six runs, checkpoints large enough for two encoding threads | Every id and value; each read against its snapshot's offsets |
+| [Daily files](daily-files.md) | Ten days, NULL times, late rows, `DELETE`, a shrinking retention | Row counts and sums by batch and day, against the acknowledged statements |
+| [Bulk loads](bulk-loads.md) | Killed and repeated Parquet imports; `COPY FROM` and `INSERT ... SELECT` of 40,000 to 200,000 rows, with rollbacks and kills of their node | The same, and all rows or none |
+| [Streamed scans](streamed-scans.md); [reused results](reused-results.md) in six runs | Up to 17 constant texts, with each path forced on two of three query nodes | 4,518 answers against DuckDB |
+
+The faults were kills, pauses of up to 40 s, SIGTERM, network cuts and restarts of all nodes. One run also had emptied, rolled-back and full disks and two catalog restores.
+The checker failed that run for 219 errors during the restores, which it does not model: `42P01` from the empty catalog, and one `40001`. Its rows and answers were right.
+The longest delay that a read of a quiet table saw was 52 s in that run, and 35 s otherwise.
+
+In 30 snapshots, retention had dropped only a part of an expired day. The checker cannot tell which rows remain then, so it skipped their dashboards.
