@@ -86,3 +86,21 @@ The guess that 40% of the finished rate is sustainable was wrong. At 10 scans/s,
 42 scans were unfinished 30 s after the end. The p50 rose from 16 ms to 2.2 s. The cause was not traced; it may be eviction by a long scan, or a stall in shared loads.
 
 Two unfinished changes have their own journal entries in their commits: streamed scans (dec6ad28) and daily files (4949a49b).
+
+### The full table
+
+`bin/loglake bench history --warmup 1m --grace 30s` at `e6de64a2`, on 32 cores, of which other work shared four. **One run each**, shorter than the benchmark's 10 minutes. **Every run misses the floors.**
+
+| | 306 million rows, three replicas | The same | 1.02 billion rows, one replica |
+|---|---|---|---|
+| Flags | `--duration 3m` | `--scans 10 --duration 5m` | `--scale 0.1 --nodes blob=1 --duration 3m` |
+| Scans/s scheduled; finished | 100 (the floor); **24.5** | 10; 10.1 | 40 (the floor); **17.8** |
+| Failed or unfinished scans | **13,542 of 17,948** | **42 of 3,073** | **4,062 of 7,278** |
+| Dashboard p50; p99 (floor 2 s) | Overloaded | 32 ms; **infinite** | Overloaded |
+| Ad hoc p99 (8 s); long p99 (60 s) | Overloaded | **13.1 s**; 11.3 s | Overloaded |
+| Lookup p99 (300 ms) | 78 ms | 39 ms | 209 ms |
+| Core-seconds a scan, lookups included | 0.83 | 0.99 | 0.96 |
+| Resident cache bytes over stored bytes (limit 10%) | **26%** | **24%** | **19%** |
+| MB/s from blob nodes; from disk caches | 1,175; 980 | 439; 866 | 975; 1,080 |
+| Uncached bytes from another node (15%) | **50%** | **50%** | Not measured |
+| Sampled answers equal to the oracle | 237 of 237 | 230 of 230 | 229 of 229 |
