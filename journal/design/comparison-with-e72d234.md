@@ -52,3 +52,23 @@ Quiet 32-core machine (AMD EPYC), alternating runs, a new cluster each.
 - Minutes 1 and 2 are the warm-up, on newly restarted nodes. The backlog forms there, and nearly all scans of minute 2 fail.
 - After the overload, the load generator runs at most 16 scans at a time and counts the others as failed. These runs therefore do not show whether a warm cluster sustains 100 scans/s.
 - The resident cache gauge peaked at 1.5 to 1.8 times the memory limit. The cause was not examined.
+
+## 3. Peak: e72d234 (old) and 39a657d5 (new). Scans are faster
+
+`bin/loglake bench peak --scale 0.015 --nodes query=4,blob=3,writer=2,catalog=3,kafka=1 --warmup 60s --duration 60s --grace 20s --samples 24`
+300 million rows, 13 nodes, 30,000 records/s, 200 lookups/s. New's third run was not started, for lack of time.
+
+| |old 1|new 1|old 2|new 2|old 3|Ratio of medians|
+|-|-|-|-|-|-|-|
+|Wait for the host's CPUs (s)|18|21|15|59|3||
+|Scans/s|580.1|764.0|600.7|730.6|588.9|1.27|
+|Core-seconds a scan|0.049|0.038|0.047|0.039|0.049|0.79|
+|Funnel p50, p99, max (ms)|515, 810, 925|396, 544, 768|494, 815, 1040|415, 617, 1170|505, 775, 901|p99 0.72|
+|Campaign p50, p99, max (ms)|513, 810, 935|385, 517, 627|492, 818, 1010|404, 591, 756|502, 771, 857|p99 0.68|
+|Lookup p50, p99, max (ms)|9, 41, 125|9, 39, 101|8, 34, 61|9, 40, 103|8, 36, 107|p99 1.10|
+|Freshness p50, p99 (s)|6.31, 10.99|5.97, 11.00|5.28, 10.70|5.19, 10.57|5.67, 10.60|p99 1.01|
+|Busy query cores|28.5|28.8|28.4|28.2|28.6||
+|Starting bytes a row|31.1|31.9|31.1|31.9|31.1|1.03|
+|Verified answers of 24; no errors|24|24|24|24|24||
+
+New's lookup p99 lies within old's range. Each version ran its own load generator.
