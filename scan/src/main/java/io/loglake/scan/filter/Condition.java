@@ -45,6 +45,9 @@ public final class Condition {
   private @Nullable Boolean isFrequent;
   private @Nullable KnownCodes knownCodes;
 
+  /** After a restart, the disk cache has blocks without codes although the dictionary is empty. */
+  private boolean hasReadUncodedBlock;
+
   private record KnownCodes(ValueDictionary dictionary, int codeLimit, IntegerSet codes) {}
 
   /** The column references of {@code predicate} index {@code scanColumns}. */
@@ -152,9 +155,11 @@ public final class Condition {
     if (bitmap != null) {
       return new BitmapFilter(bitmap, runs);
     }
-    if (!(reader.getColumn(columns.getFirst()) instanceof FixedColumn column
-        && column.isCoded()
-        && findCodes(column.getDictionary(), 0) instanceof IntegerSet codes
+    if (!(reader.getColumn(columns.getFirst()) instanceof FixedColumn column && column.isCoded())) {
+      hasReadUncodedBlock = true;
+      return null;
+    }
+    if (!(findCodes(column.getDictionary(), 0) instanceof IntegerSet codes
         && column.getDictionary().getCodeLimit() <= RunIndex.CODE_LIMIT)) {
       return null;
     }
@@ -183,7 +188,9 @@ public final class Condition {
 
   /** Returns whether the column has few enough values for run indexes and cached bitmaps. */
   boolean hasFewCodes() {
-    return isOnCodes() && getDictionary().getCodeLimit() <= RunIndex.CODE_LIMIT;
+    return !hasReadUncodedBlock
+        && isOnCodes()
+        && getDictionary().getCodeLimit() <= RunIndex.CODE_LIMIT;
   }
 
   /**
