@@ -58,6 +58,28 @@ class OrderedPathTest {
     }
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("getSeeds")
+  void matchesGenericEngineOnInequalityJoins(long seed, @TempDir Path directory) {
+    RandomWorkload workload = new RandomWorkload(seed);
+    RandomKeyedPlans plans = new RandomKeyedPlans(workload);
+    Map<String, String> settings = Map.of("scan.streaming", seed % 2 == 0 ? "never" : "always");
+    try (TestTable table = new TestTable(workload.schema, directory, settings)) {
+      for (int round = 0; round < 3; round++) {
+        table.appendRows(workload.createRows(500));
+      }
+      List<Batch> rows = readAllRows(table);
+      SimpleQueryContext context = new SimpleQueryContext();
+      for (int index = 0; index < 40; index++) {
+        checkPlan(table, plans.createInequalityJoin(), SHARD_LISTS.getFirst(), rows, context);
+      }
+
+      assertThat(context.getCount(Counter.PATH_KEY_ORDER)).isEqualTo(40);
+      assertThat(context.getCount(Counter.DECLINED_DATA_ERROR)).isZero();
+      assertThat(context.getCount(Counter.DECLINED_MEMORY)).isZero();
+    }
+  }
+
   @ParameterizedTest(name = "streaming={0}")
   @ValueSource(strings = {"never", "always"})
   void raisesNoErrorForRowsThatAJoinConditionSkips(String streaming, @TempDir Path directory) {

@@ -65,6 +65,39 @@ final class RandomKeyedPlans {
                     Plans.call("is_null", columns.get(TEXT))))));
   }
 
+  /** Returns the totals of a join of two scans on the key and one to three inequalities. */
+  PlanNode createInequalityJoin() {
+    PlanNode left = createScan();
+    PlanNode right = createScan();
+    List<Expression> columns =
+        Expressions.createReferences(
+            Stream.concat(left.getOutputTypes().stream(), right.getOutputTypes().stream())
+                .toList());
+    List<Expression> conjuncts = new ArrayList<>();
+    for (int count = 1 + random.nextInt(3); count > 0; count--) {
+      int column = selectRandom(TIME, TIME, TIME, NUMBER, NUMBER, TEXT);
+      int firstOffset = selectRandom(0, WIDTH);
+      conjuncts.add(
+          Plans.call(
+              selectRandom("<", "<=", ">", ">="),
+              Stream.of(firstOffset, WIDTH - firstOffset)
+                  .map(offset -> columns.get(offset + column))
+                  .map(time -> column == TIME && random.nextBoolean() ? truncateTime(time) : time)
+                  .toArray(Expression[]::new)));
+    }
+    List<Integer> keys = selectRandom(List.of(KEY), List.of(KEY), List.of(TEXT, KEY));
+    Expression condition = new Expression.Call("and", conjuncts, DataType.BOOLEAN);
+    PlanNode join =
+        new PlanNode.Join(selectRandom(JoinType.values()), left, right, keys, keys, condition);
+    return Plans.aggregate(
+        join,
+        List.of(),
+        List.of(
+            Measure.of("count"),
+            Measure.of("sum", columns.get(NUMBER)),
+            Measure.of("sum", listColumns(join).getLast())));
+  }
+
   private PlanNode createOperator(int depth) {
     if (depth == 0) {
       return createScan();

@@ -10,6 +10,7 @@ import io.loglake.engine.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * then computed once a row and not once a pair.
  */
 final class JoinOperands {
+  private static final Set<String> INEQUALITY_OPERATORS = Set.of("<", "<=", ">", ">=");
+
   final Side left;
   final Side right;
 
@@ -69,12 +72,37 @@ final class JoinOperands {
   }
 
   JoinPairs.@Nullable Condition compileCondition() {
-    return condition == null
-        ? null
-        : new JoinPairs.Condition(
-            ExpressionCompiler.compile(replaceOperands(condition)),
-            left.readColumns,
-            right.readColumns);
+    if (condition == null) {
+      return null;
+    }
+    Expression predicate = replaceOperands(condition);
+    return new JoinPairs.Condition(
+        ExpressionCompiler.compile(predicate),
+        left.readColumns,
+        right.readColumns,
+        listInequalities(predicate));
+  }
+
+  private List<JoinRanges.Inequality> listInequalities(Expression predicate) {
+    int firstRightColumn = left.expressions.size();
+    List<JoinRanges.Inequality> inequalities = new ArrayList<>();
+    for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
+      if (conjunct instanceof Call call
+          && INEQUALITY_OPERATORS.contains(call.function())
+          && call.arguments().getFirst() instanceof ColumnReference first
+          && call.arguments().getLast() instanceof ColumnReference second
+          && first.type().isLongBacked()
+          && first.type().equals(second.type())
+          && (first.index() < firstRightColumn) != (second.index() < firstRightColumn)) {
+        inequalities.add(
+            new JoinRanges.Inequality(
+                Math.min(first.index(), second.index()),
+                Math.max(first.index(), second.index()) - firstRightColumn,
+                call.function().startsWith("<") == (first.index() < firstRightColumn),
+                !call.function().endsWith("=")));
+      }
+    }
+    return inequalities;
   }
 
   private Expression replaceOperands(Expression expression) {

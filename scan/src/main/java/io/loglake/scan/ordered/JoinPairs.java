@@ -9,6 +9,7 @@ import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.scan.task.KernelDeclinedException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the pairs of row positions that satisfy the condition of a join. */
@@ -33,7 +34,11 @@ final class JoinPairs {
   private int testedCount;
 
   /** A predicate of the left columns followed by the right ones, and the columns that it reads. */
-  record Condition(Evaluator predicate, BitSet leftColumns, BitSet rightColumns) {}
+  record Condition(
+      Evaluator predicate,
+      BitSet leftColumns,
+      BitSet rightColumns,
+      List<JoinRanges.Inequality> inequalities) {}
 
   JoinPairs(
       KeyedRows left,
@@ -53,7 +58,7 @@ final class JoinPairs {
    * Pairs each outer row with the rows of its group in {@code innerIndex}. A group that the index
    * lacks has no rows. Unless the pairs are kept, the outer side must be the left one.
    */
-  void addGroups(int[] outerGroups, GroupIndex innerIndex, boolean isLeftOuter) {
+  void addGroups(int[] outerGroups, GroupIndex innerIndex, JoinRanges ranges, boolean isLeftOuter) {
     int[] offsets = innerIndex.offsets();
     int rowCount = (isLeftOuter ? left : right).getRowCount();
     for (int row = 0; row < rowCount; row++) {
@@ -61,8 +66,9 @@ final class JoinPairs {
       if (group < 0 || group >= offsets.length - 1) {
         continue;
       }
-      int end = offsets[group + 1];
-      for (int start = offsets[group];
+      int firstIndex = ranges.findStart(row, offsets[group], offsets[group + 1]);
+      int end = ranges.findEnd(row, firstIndex, offsets[group + 1]);
+      for (int start = firstIndex;
           start < end && (keepsPairs || !isLeftMatched[row]);
           start += Batches.MAX_ROW_COUNT) {
         addRange(

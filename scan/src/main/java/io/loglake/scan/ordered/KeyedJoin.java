@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A join on the key. It reads one side first, and then only those keys of the other side. */
 final class KeyedJoin extends KeyedOperator {
-  /** With more pairs of equal keys, hashing the other join keys costs less than comparing them. */
+  /** With more pairs of equal keys, hashing or a binary search costs less than testing each. */
   private static final long MAX_TESTED_PAIRS_PER_ROW = 6;
 
   private final JoinType type;
@@ -155,9 +155,13 @@ final class KeyedJoin extends KeyedOperator {
     int[] outerGroups = outer.keyIds();
     int[] innerGroups = inner.keyIds();
     int groupCount = inner.getKeyIdLimit();
-    if (!outerKeys.isEmpty()
-        && countKeyPairs(outer, inner)
-            > MAX_TESTED_PAIRS_PER_ROW * outer.getRowCount() + inner.getRowCount()) {
+    List<JoinRanges.Inequality> inequalities =
+        condition == null ? List.of() : condition.inequalities();
+    boolean needsIndex =
+        !(outerKeys.isEmpty() && inequalities.isEmpty())
+            && countKeyPairs(outer, inner)
+                > MAX_TESTED_PAIRS_PER_ROW * outer.getRowCount() + inner.getRowCount();
+    if (needsIndex && !outerKeys.isEmpty()) {
       GroupTable table = RowGroups.createTable(innerSide.otherKeys, innerSide.types, memory);
       innerGroups =
           table.insertAllRows(RowGroups.selectTuples(inner, innerSide.otherKeys, memory), memory);
@@ -165,9 +169,14 @@ final class KeyedJoin extends KeyedOperator {
       outerGroups = table.insertAllRows(RowGroups.selectTuples(outer, outerKeys, memory), memory);
     }
     memory.reserve(Integer.BYTES * ((long) inner.getRowCount() + groupCount));
+    GroupIndex innerIndex = GroupIndex.create(innerGroups, inner.getRowCount(), groupCount);
     pairs.addGroups(
         excludeNullKeys(outerGroups, outer, outerKeys, memory),
-        GroupIndex.create(innerGroups, inner.getRowCount(), groupCount),
+        innerIndex,
+        needsIndex
+            ? JoinRanges.create(
+                inequalities, outer, inner, innerIndex, isLeftOuter, memory.getContext())
+            : JoinRanges.UNBOUNDED,
         isLeftOuter);
     return pairs;
   }
