@@ -51,7 +51,7 @@ Shapes with the largest ratio over all three pairs (single shapes vary up to 2x 
 - visitors: campaign_held_out_12 1.59 (3.69 in pair 3), lookup_user 1.55, lookup_held_out_3 1.37, campaign_plain 1.35, funnel_several_columns 1.27, lookup_held_out_1 1.19
 
 **In both versions**, on reference, lookup_order and lookup_held_out_4 are 0.2x and 0.1x the best peer in every run but old's first (17 and 49 times the cost).
-That was the only run whose directory had not served the scans before. Guess, not tested: after a restart, columns in the disk cache are scanned instead of the secondary index being used.
+That was the only run whose directory had not served the scans before. Guess, not tested: after a restart, columns in the disk cache are scanned instead of the secondary index being used. The cause is in [restored-ids-and-range-joins.md](restored-ids-and-range-joins.md).
 
 ## 2. Peak and ingest: e72d234 (old) and 5de828bd (new). "No slower" is NOT met
 
