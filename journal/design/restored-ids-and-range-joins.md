@@ -16,14 +16,14 @@ The remaining pairs are still tested. An inner operand with a NULL in the slice 
 ## Measurements
 
 `bench peers --scale 0.0003 --cores 2 --memory 6GiB --no-cold --nodes blob=1 --peers`, 6 million rows, 6 to 15 s of warm-up. Core-ms a query, with JIT compilation in parentheses.
-**Single runs at load averages up to 120.** No peer ran, so neither speedups nor answers were compared with DuckDB.
+**One or two runs each, at load averages up to 120.** No peer ran, so neither speedups nor answers were compared with DuckDB.
 
 | Shape | Old | New |
 |---|---|---|
 | `reference`, `lookup_order` after a restart | 57.7 (18.6) | 25.6 (12.0) |
 | `reference`, `lookup_held_out_4` after a restart | 77.8 (13.2) | 19.6 (11.2) |
-| `no-sessions`, first touch | 310 (67) | 390 (71) |
-| `no-sessions`, last touch | 207 (33) | 165 (61) |
+| `no-sessions`, first touch | 310 (67), 324 (92) | 390 (71), 397 (178) |
+| `no-sessions`, last touch | 207 (33), 165 (11) | 165 (61), 144 (37) |
 | `no-sessions`, retention (no change expected) | 190 (62) | 175 (62) |
 
 **A gain of the binary search is not established.** Measure it alternately on a quiet machine at `--scale 0.001`, and remove it if it has none.
