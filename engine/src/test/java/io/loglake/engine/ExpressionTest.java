@@ -15,7 +15,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.core.ErrorCode;
-import io.loglake.core.Json;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
@@ -31,6 +30,7 @@ import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.value.BatchCodec;
+import io.loglake.engine.value.RecordCodec;
 import io.loglake.engine.value.ValueText;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -227,7 +227,7 @@ class ExpressionTest {
     for (List<Object> row : Plans.generateRows(types, 300, 2_000_000, random)) {
       for (int index = 0; index < types.size(); index++) {
         Literal literal = new Literal(row.get(index), types.get(index));
-        assertThat(((Literal) Json.decode(Json.encode(literal), Expression.class)).value())
+        assertThat(RecordCodec.decode(RecordCodec.encode(literal), Literal.class).value())
             .isEqualTo(literal.value());
         if (literal.value() != null) {
           assertThat(

@@ -2,7 +2,6 @@ package io.loglake.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.loglake.core.Json;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
@@ -15,6 +14,7 @@ import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.PlanSource;
 import io.loglake.engine.value.BatchCodec;
 import io.loglake.engine.value.Interval;
+import io.loglake.engine.value.RecordCodec;
 import io.loglake.engine.value.ValueOrder;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -75,7 +75,7 @@ final class Plans {
    */
   List<Batch> readBatches(PlanNode plan) {
     SimpleQueryContext context = new SimpleQueryContext();
-    PlanNode decoded = Json.decode(Json.encode(plan), PlanNode.class);
+    PlanNode decoded = RecordCodec.decode(RecordCodec.encode(plan), plan.getClass());
     assertThat(decoded).isEqualTo(plan);
     List<Batch> batches = Engine.execute(decoded, getSource(), context).readAll();
     assertThat(context.getReservedBytes()).isZero();

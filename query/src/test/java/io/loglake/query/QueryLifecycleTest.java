@@ -151,12 +151,12 @@ class QueryLifecycleTest {
           (method, request) -> {
             if (method.equals(Protocol.RUN_GROUP_TASK)) {
               inlineByteLimits.add(
-                  Protocol.readJson(ByteBuffer.wrap(request), Protocol.GroupTaskRequest.class)
+                  Protocol.readValue(ByteBuffer.wrap(request), Protocol.GroupTaskRequest.class)
                       .task()
                       .maxInlineBytes());
             } else if (method.equals(Protocol.RUN_TASK)) {
               inlineByteLimits.add(
-                  Protocol.readJson(ByteBuffer.wrap(request), Protocol.TaskRequest.class)
+                  Protocol.readValue(ByteBuffer.wrap(request), Protocol.TaskRequest.class)
                       .maxInlineBytes());
             }
           };

@@ -1,22 +1,13 @@
 package io.loglake.engine.plan;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A typed scalar expression over the columns of an input batch. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-@JsonSubTypes({
-  @JsonSubTypes.Type(Expression.ColumnReference.class),
-  @JsonSubTypes.Type(Expression.Literal.class),
-  @JsonSubTypes.Type(Expression.Call.class)
-})
 public sealed interface Expression {
   DataType type();
 
@@ -24,18 +15,7 @@ public sealed interface Expression {
   record ColumnReference(int index, DataType type) implements Expression {}
 
   /** A constant, boxed as {@code Vectors} defines. */
-  @JsonIgnoreProperties("value")
   record Literal(@Nullable Object value, DataType type) implements Expression {
-    @JsonCreator
-    static Literal decodeJson(
-        @JsonProperty("json") @Nullable Object json, @JsonProperty("type") DataType type) {
-      return new Literal(LiteralJson.decode(json, type), type);
-    }
-
-    @JsonProperty("json")
-    @Nullable Object encodeJson() {
-      return LiteralJson.encode(value);
-    }
 
     @Override
     public boolean equals(@Nullable Object other) {
@@ -49,11 +29,19 @@ public sealed interface Expression {
       return Objects.hash(getComparableValue(), type);
     }
 
-    /** Byte arrays compare by identity, so they are compared as text. */
+    /** Byte arrays compare by identity, so they are compared as buffers. */
     private @Nullable Object getComparableValue() {
-      return Objects.requireNonNullElse(type.elementType(), type).equals(DataType.BINARY)
-          ? encodeJson()
+      return Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.BINARY
+          ? wrapBytes(value)
           : value;
+    }
+
+    private static @Nullable Object wrapBytes(@Nullable Object value) {
+      return switch (value) {
+        case byte[] bytes -> ByteBuffer.wrap(bytes);
+        case List<?> elements -> elements.stream().map(Literal::wrapBytes).toList();
+        case null, default -> value;
+      };
     }
   }
 

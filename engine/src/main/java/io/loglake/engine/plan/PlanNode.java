@@ -1,7 +1,5 @@
 package io.loglake.engine.plan;
 
-import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.value.Interval;
@@ -12,19 +10,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * A relational operator. The planner builds a single-node tree, and the coordinator distributes it.
  */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-@JsonSubTypes({
-  @JsonSubTypes.Type(PlanNode.TableScan.class),
-  @JsonSubTypes.Type(PlanNode.Input.class),
-  @JsonSubTypes.Type(PlanNode.Filter.class),
-  @JsonSubTypes.Type(PlanNode.Project.class),
-  @JsonSubTypes.Type(PlanNode.Aggregate.class),
-  @JsonSubTypes.Type(PlanNode.Sort.class),
-  @JsonSubTypes.Type(PlanNode.Join.class),
-  @JsonSubTypes.Type(PlanNode.Window.class),
-  @JsonSubTypes.Type(PlanNode.Replicate.class),
-  @JsonSubTypes.Type(PlanNode.UnionAll.class)
-})
 public sealed interface PlanNode {
   /** Reads {@code columns} of a table. Predicates are a {@link Filter} directly above it. */
   record TableScan(long tableId, List<Column> columns) implements PlanNode {}

@@ -270,7 +270,7 @@ public final class BatchCodec {
     return nulls;
   }
 
-  private static void writeObject(ByteWriter writer, @Nullable Object value) {
+  static void writeObject(ByteWriter writer, @Nullable Object value) {
     switch (value) {
       case null -> writer.writeByte(Tag.NULL.ordinal());
       case Interval interval -> {
@@ -331,7 +331,7 @@ public final class BatchCodec {
     return values;
   }
 
-  private static @Nullable Object readObject(ByteReader reader) {
+  static @Nullable Object readObject(ByteReader reader) {
     return switch (TAGS[reader.readByte()]) {
       case COMPACT_NUMERIC ->
           BigDecimal.valueOf(reader.readSignedVarLong(), (int) reader.readSignedVarLong());

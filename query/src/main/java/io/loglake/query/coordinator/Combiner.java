@@ -42,7 +42,7 @@ public final class Combiner {
     }
     long arrivalNanos = System.nanoTime();
     ByteBuffer frames = ByteBuffer.wrap(message);
-    Protocol.GroupTaskRequest request = Protocol.readJson(frames, Protocol.GroupTaskRequest.class);
+    Protocol.GroupTaskRequest request = Protocol.readValue(frames, Protocol.GroupTaskRequest.class);
     QueryAccount account = new QueryAccount(services.memory(), request.task());
     CompletableFuture<byte[]> response =
         CompletableFuture.supplyAsync(

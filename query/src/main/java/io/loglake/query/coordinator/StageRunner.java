@@ -411,9 +411,9 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
       boolean isStreamed,
       @Nullable Ranking ranking) {
     startProducers(stage);
-    byte[] json = stage.getFragment().encode();
+    byte[] encoded = stage.getFragment().encode();
     // A lookup sends its fragment once, so compression would cost more time than it saves.
-    byte[] fragment = isLookup ? json : FrameCompression.compress(json);
+    byte[] fragment = isLookup ? encoded : FrameCompression.compress(encoded);
     List<List<EncodedInput>> inputs =
         stage.getInputs().entrySet().stream()
             .map(input -> encodeInput(input.getKey(), input.getValue(), partitionCount))

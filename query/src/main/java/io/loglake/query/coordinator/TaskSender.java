@@ -3,12 +3,12 @@ package io.loglake.query.coordinator;
 import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
-import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.Shard;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.memory.QueryContext;
+import io.loglake.engine.value.RecordCodec;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.routing.CombinerRouter;
 import io.loglake.query.worker.CostHistory;
@@ -359,7 +359,8 @@ final class TaskSender {
     Map<String, NodeInfo> workers = services.router().getWorkers();
     byte[] header =
         FrameCompression.compress(
-            Json.encode(new Protocol.GroupTaskRequest(request, group.entries(), suspectedNodeIds)));
+            RecordCodec.encode(
+                new Protocol.GroupTaskRequest(request, group.entries(), suspectedNodeIds)));
     return receiveResult(
         combiner,
         group.memberIds().stream().map(workers::get).filter(Objects::nonNull).toList(),
@@ -439,7 +440,7 @@ final class TaskSender {
 
   private TaskResult readReply(NodeInfo node, long tableId, ByteBuffer reply, long durationNanos) {
     account.addCount(QueryContext.Counter.EXCHANGE_BYTES, reply.remaining());
-    TaskResponse response = Protocol.readJson(reply, TaskResponse.class);
+    TaskResponse response = Protocol.readValue(reply, TaskResponse.class);
     services.router().getMonitor().recordResponse(node.nodeId(), tableId, response, durationNanos);
     Protocol.GroupReport group =
         Objects.requireNonNullElse(

@@ -9,10 +9,10 @@ import java.util.concurrent.ArrayBlockingQueue;
 
 /** Compresses the frames of task messages with Zstandard. Thread-safe. */
 public final class FrameCompression {
-  private static final int MIN_FRAME_BYTES = 512;
+  private static final int MIN_FRAME_BYTES = 2048;
   private static final int MAX_IDLE_CONTEXT_COUNT = 8;
 
-  /** The first byte of Zstandard data, with which neither JSON nor encoded rows start. */
+  /** The first byte of Zstandard data, with which neither encoded records nor rows start. */
   private static final byte MAGIC_BYTE = 0x28;
 
   // Creating a context costs more than decompressing a plan.

@@ -312,7 +312,7 @@ public final class HeldOutputs {
 
   /** Selects rows from the outputs on this node, and asks the holders of the others for theirs. */
   private byte[] selectGroups(ByteBuffer message) {
-    Protocol.SelectRequest request = Protocol.readJson(message, Protocol.SelectRequest.class);
+    Protocol.SelectRequest request = Protocol.readValue(message, Protocol.SelectRequest.class);
     List<byte[]> keyFrames = Protocol.readRawFrames(message.duplicate());
     Map<Boolean, List<OutputLocation>> outputsByIsLocal =
         request.outputs().stream()

@@ -55,7 +55,7 @@ public final class OutputReader implements BatchStream {
     while (batch == null && nextPage != null) {
       ByteBuffer message = ByteBuffer.wrap(context.await(nextPage));
       context.addCount(QueryContext.Counter.EXCHANGE_BYTES, message.remaining());
-      boolean isLast = Protocol.readJson(message, Boolean.class);
+      boolean isLast = Protocol.readValue(message, Boolean.class);
       List<Batch> rows = Protocol.readRows(message);
       memory.releaseUsed();
       memory.reserve(Protocol.computeSizeBytes(rows));

@@ -1,13 +1,13 @@
 package io.loglake.query.worker;
 
 import io.loglake.core.ErrorCode;
-import io.loglake.core.Json;
 import io.loglake.core.table.Shard;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.HashPartitioner;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.value.BatchCodec;
+import io.loglake.engine.value.RecordCodec;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.plan.Fragment;
 import io.loglake.query.plan.Ranking;
@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages between coordinators, combiners and workers. Each is a JSON header followed by
- * frames. Any frame may be compressed.
+ * The messages between coordinators, combiners and workers. Each is a {@link RecordCodec} header
+ * followed by frames. Any frame may be compressed.
  */
 public final class Protocol {
   /** Frames: the {@code Fragment}, then the rows of each of {@link TaskRequest#inputs}. */
@@ -35,7 +35,7 @@ public final class Protocol {
   public static final RpcMethod SELECT_GROUPS =
       new RpcMethod("query.select_groups", false).withRelay();
 
-  /** The reply is a JSON boolean, true for the last page, and a frame of rows. */
+  /** The reply is a boolean, true for the last page, and a frame of rows. */
   public static final RpcMethod FETCH_OUTPUT =
       new RpcMethod("query.fetch_output", true).withRelay();
 
@@ -52,7 +52,7 @@ public final class Protocol {
    */
   public static final RpcMethod PING = new RpcMethod("query.ping.v2", false);
 
-  private static final long PLAN_BYTES_PER_JSON_BYTE = 8;
+  private static final long PLAN_BYTES_PER_ENCODED_BYTE = 8;
 
   private Protocol() {}
 
@@ -192,7 +192,7 @@ public final class Protocol {
   public record LoadRequest(Map<Long, List<Integer>> fieldIdsInUseByTable) {}
 
   public static byte[] encodeMessage(Object header, List<byte[]> frames) {
-    return joinFrames(Json.encode(header), frames);
+    return joinFrames(RecordCodec.encode(header), frames);
   }
 
   public static byte[] joinFrames(byte[] header, List<byte[]> frames) {
@@ -222,15 +222,15 @@ public final class Protocol {
     return FrameCompression.decompress(readRawFrame(message));
   }
 
-  public static <T> T readJson(ByteBuffer message, Class<T> type) {
-    return Json.decode(readFrame(message), type);
+  public static <T> T readValue(ByteBuffer message, Class<T> type) {
+    return RecordCodec.decode(readFrame(message), type);
   }
 
   /** Reserves the memory of the decoded plan, which its constants can make large. */
   public static Fragment readFragment(ByteBuffer message, QueryAccount account) {
-    byte[] json = readFrame(message);
-    account.reserveMemory(PLAN_BYTES_PER_JSON_BYTE * json.length);
-    return Fragment.decode(json);
+    byte[] frame = readFrame(message);
+    account.reserveMemory(PLAN_BYTES_PER_ENCODED_BYTE * frame.length);
+    return Fragment.decode(frame);
   }
 
   public static List<Batch> readRows(ByteBuffer message) {

@@ -1,7 +1,7 @@
 package io.loglake.query.worker;
 
-import io.loglake.core.Json;
 import io.loglake.engine.value.BatchCodec;
+import io.loglake.engine.value.RecordCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +21,9 @@ public record TaskOutput(
         ? List.of(rows)
         : List.of(
             rows,
-            Json.encode(bounds.threshold()),
+            RecordCodec.encode(bounds.threshold()),
             FrameCompression.compress(BatchCodec.encode(List.of(bounds.groups()))),
-            Json.encode(bounds.lacksRows()));
+            RecordCodec.encode(bounds.lacksRows()));
   }
 
   /** Reads the frames that follow the rows in a reply. */
@@ -31,10 +31,10 @@ public record TaskOutput(
     if (!reply.hasRemaining()) {
       return null;
     }
-    double threshold = Protocol.readJson(reply, Double.class);
+    double threshold = Protocol.readValue(reply, Double.class);
     return new GroupBounds(
         Protocol.readRows(reply).getFirst(),
         threshold,
-        reply.hasRemaining() && Protocol.readJson(reply, Boolean.class));
+        reply.hasRemaining() && Protocol.readValue(reply, Boolean.class));
   }
 }

@@ -126,7 +126,7 @@ public final class Worker implements AutoCloseable {
   public CompletableFuture<byte[]> runTask(byte[] message, Coalescer coalescer) {
     long arrivalNanos = System.nanoTime();
     ByteBuffer frames = ByteBuffer.wrap(message);
-    Task task = new Task(Protocol.readJson(frames, TaskRequest.class), resources);
+    Task task = new Task(Protocol.readValue(frames, TaskRequest.class), resources);
     // Added before the check, so that a drain either sees the task or refuses it.
     pendingTasks.add(task);
     if (isDraining) {
