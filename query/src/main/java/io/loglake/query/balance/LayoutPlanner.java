@@ -176,7 +176,8 @@ final class LayoutPlanner {
   }
 
   private List<Shard> splitFully(Shard shard) {
-    List<Shard> parts = size.splitShard(shard, size.computeRangeCount(coreCount), nodeCount);
+    List<Shard> parts =
+        size.splitShard(shard, size.computeRangeCount(nodeCount, coreCount), nodeCount);
     return parts.size() == 1
         ? parts
         : parts.stream().flatMap(part -> splitFully(part).stream()).toList();

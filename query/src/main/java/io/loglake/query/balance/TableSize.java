@@ -15,7 +15,14 @@ import java.util.stream.IntStream;
 
 /** The row count of a table and the estimated row counts of its hot buckets. */
 record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts, long minShardRowCount) {
-  private static final int SHARDS_PER_CORE = 4;
+  /** Each shard adds about 0.1 ms to every scan; see journal/design/fixed-scan-cost.md. */
+  private static final long TARGET_SHARD_ROW_COUNT = 12_000_000;
+
+  /** Fewer shards could not balance the nodes, or use their cores. */
+  private static final int MIN_SHARDS_PER_NODE = 3;
+
+  private static final double MIN_SHARDS_PER_CORE = 0.75;
+  private static final int MAX_SHARDS_PER_CORE = 3;
 
   private static final long MAX_WHOLE_BUCKET_ROW_COUNT = 100_000_000;
   private static final double MAX_NODE_SHARE = 0.75;
@@ -43,11 +50,12 @@ record TableSize(long rowCount, Map<Integer, Long> hotBucketRowCounts, long minS
     return new TableSize(table.getRowCount(), rowCounts, minShardRowCount);
   }
 
-  /**
-   * Returns the number of equal bucket ranges, a power of two, for a cluster of {@code coreCount}.
-   */
-  int computeRangeCount(int coreCount) {
-    long count = Math.min(rowCount / minShardRowCount, (long) SHARDS_PER_CORE * coreCount * 3 / 4);
+  /** Returns the number of equal bucket ranges for a cluster, rounded up to a power of two. */
+  int computeRangeCount(int nodeCount, int coreCount) {
+    long minCount =
+        Math.max((long) MIN_SHARDS_PER_NODE * nodeCount, (long) (MIN_SHARDS_PER_CORE * coreCount));
+    long maxCount = Math.min(rowCount / minShardRowCount, (long) MAX_SHARDS_PER_CORE * coreCount);
+    long count = Math.min(maxCount, Math.max(minCount, rowCount / TARGET_SHARD_ROW_COUNT));
     return (int) LongMath.ceilingPowerOfTwo(Math.clamp(count, 1, MAX_SHARD_COUNT));
   }
 
