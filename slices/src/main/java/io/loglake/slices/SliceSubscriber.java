@@ -7,9 +7,11 @@ import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
+import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ForwardingObjectStore;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.BucketRange;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcServer;
 import io.micrometer.core.instrument.Counter;
@@ -103,9 +105,15 @@ public final class SliceSubscriber extends ForwardingObjectStore {
       String path, List<ByteRange> ranges, ReadPriority priority) {
     Slice slice = slicesByPath.getIfPresent(path);
     List<byte[]> parts = slice == null ? null : slice.readRanges(ranges);
-    (parts == null ? misses : hits).increment();
-    return parts == null
-        ? super.readRanges(path, ranges, priority)
-        : CompletableFuture.completedFuture(parts);
+    if (parts != null) {
+      hits.increment();
+      return CompletableFuture.completedFuture(parts);
+    }
+    // No slice is meant for a lookup, or for a file that compaction has divided by bucket.
+    if (priority != ReadPriority.LOOKUP
+        && BucketPaths.parseBuckets(path).orElse(BucketRange.ALL).equals(BucketRange.ALL)) {
+      misses.increment();
+    }
+    return super.readRanges(path, ranges, priority);
   }
 }
