@@ -55,6 +55,11 @@ final class TaskGroup<U> {
     /** Returns null if every node is excluded. */
     @Nullable NodeInfo selectNode(U unit, Set<String> excludedNodeIds);
 
+    /** Returns {@link #selectNode} for the first attempts of all units, which start together. */
+    default Function<U, @Nullable NodeInfo> createFirstSelector() {
+      return unit -> selectNode(unit, Set.of());
+    }
+
     /** Returns the node that should also run a unit that is late on {@code lateNode}, if any. */
     @Nullable NodeInfo selectHedgeNode(U unit, NodeInfo lateNode, Set<String> excludedNodeIds);
 
@@ -91,8 +96,7 @@ final class TaskGroup<U> {
    * abortion} completes with the error to throw.
    */
   List<TaskResult> runUnits(List<U> units, CompletableFuture<LogLakeException> abortion) {
-    List<Assignment> assignments =
-        assignUnits(units, Set.of(), unit -> transport.selectNode(unit, Set.of()));
+    List<Assignment> assignments = assignUnits(units, Set.of(), transport.createFirstSelector());
     hedgeBudget.recordTasks(assignments.size());
     CompletableFuture<List<TaskResult>> results = collectResults(assignments);
     account.addCancelAction(() -> results.cancel(false));

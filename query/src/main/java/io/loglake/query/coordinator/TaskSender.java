@@ -35,6 +35,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -190,6 +191,8 @@ final class TaskSender {
       int inlineBytes,
       CompletableFuture<LogLakeException> abortion) {
     boolean isCostly = template.request.costClass() == CostHistory.CostClass.COSTLY;
+    // A standby lacks the columns that only costly scans read.
+    boolean prefersOwners = template.request.isLookup() || isCostly;
     return runUnits(
         entries,
         abortion,
@@ -198,10 +201,16 @@ final class TaskSender {
           public @Nullable NodeInfo selectNode(
               ShardLayout.Entry entry, Set<String> excludedNodeIds) {
             Set<String> nodeIds = Sets.union(excludedNodeIds, avoidedNodeIds);
-            // A standby lacks the columns that only costly scans read.
-            return template.request.isLookup() || isCostly
+            return prefersOwners
                 ? services.router().selectLookupNode(entry, nodeIds)
                 : services.router().selectScanNode(template.request.tableId(), entry, nodeIds);
+          }
+
+          @Override
+          public Function<ShardLayout.Entry, @Nullable NodeInfo> createFirstSelector() {
+            return prefersOwners
+                ? TaskGroup.Transport.super.createFirstSelector()
+                : services.router().createScanSelector(template.request.tableId(), avoidedNodeIds);
           }
 
           @Override

@@ -8,12 +8,14 @@ import io.loglake.query.layout.ShardLayout;
 import io.loglake.rpc.RpcMethod;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,21 +79,33 @@ public final class WorkerRouter {
    */
   public @Nullable NodeInfo selectScanNode(
       long tableId, ShardLayout.Entry entry, Set<String> excludedNodeIds) {
-    List<NodeInfo> candidates = listCandidates(entry, excludedNodeIds);
-    if (candidates.isEmpty()) {
-      return selectFallback(entry, excludedNodeIds);
-    }
-    NodeInfo selected = candidates.getFirst();
+    return createScanSelector(tableId, excludedNodeIds).apply(entry);
+  }
 
-    for (NodeInfo candidate : candidates.subList(1, candidates.size())) {
-      Peer source = getPeer(selected);
-      Peer target = getPeer(candidate);
-      if (shouldDivert(entry.shard(), source, target)
-          && (isWarm(candidate, tableId, entry) || justifiesLoad(entry.shard(), source, target))) {
-        selected = candidate;
+  /** Returns {@link #selectScanNode} for one thread. It reads the state of each node only once. */
+  public Function<ShardLayout.Entry, @Nullable NodeInfo> createScanSelector(
+      long tableId, Set<String> excludedNodeIds) {
+    Map<String, NodeInfo> workers = getWorkers();
+    Map<String, Candidate> candidateById = new HashMap<>();
+    Function<String, @Nullable Candidate> readCandidate =
+        nodeId ->
+            workers.get(nodeId) instanceof NodeInfo node && isUsable(nodeId, excludedNodeIds)
+                ? new Candidate(node, getPeer(node))
+                : null;
+    return entry -> {
+      Candidate selected = null;
+      for (String nodeId : entry.candidates()) {
+        Candidate candidate = candidateById.computeIfAbsent(nodeId, readCandidate);
+        if (selected == null
+            || (candidate != null
+                && shouldDivert(entry.shard(), selected, candidate)
+                && (isWarm(candidate.node, tableId, entry)
+                    || justifiesLoad(entry.shard(), selected.peer, candidate.peer)))) {
+          selected = candidate;
+        }
       }
-    }
-    return selected;
+      return selected == null ? selectFallback(entry, excludedNodeIds) : selected.node;
+    };
   }
 
   /** Returns the candidate that should also get a scan that is late on {@code lateNode}, if any. */
@@ -193,17 +207,15 @@ public final class WorkerRouter {
     return workers.isEmpty() ? null : LayoutReader.selectFallback(entry.shard(), workers);
   }
 
-  private boolean shouldDivert(Shard shard, Peer source, Peer target) {
-    if (isUnresponsive(source) != isUnresponsive(target)) {
-      return isUnresponsive(source);
+  private boolean shouldDivert(Shard shard, Candidate source, Candidate target) {
+    if (source.isUnresponsive != target.isUnresponsive) {
+      return source.isUnresponsive;
     }
-    long sourceNanos = source.estimateBacklogNanos();
-
-    return sourceNanos - target.estimateBacklogNanos()
+    return source.backlogNanos - target.backlogNanos
         > MIN_BACKLOG_DIFFERENCE_NANOS
             + computeFraction(shard)
                 * FULL_DIVERSION_SHARE
-                * Math.max(sourceNanos, monitor.getMaxBacklogNanos());
+                * Math.max(source.backlogNanos, monitor.getMaxBacklogNanos());
   }
 
   /**
@@ -212,10 +224,6 @@ public final class WorkerRouter {
    */
   private static double computeFraction(Shard shard) {
     return (HashCommon.murmurHash3(shard.getId()) & 0xFFFF) / 65_536.0;
-  }
-
-  private static boolean isUnresponsive(Peer peer) {
-    return peer.isDegraded() || peer.getLoad().isStalled();
   }
 
   /** Returns whether {@code target} should load {@code shard} to relieve {@code source}. */
@@ -241,6 +249,13 @@ public final class WorkerRouter {
 
   private Peer getPeer(NodeInfo node) {
     return monitor.getPeer(node.nodeId());
+  }
+
+  private record Candidate(NodeInfo node, Peer peer, boolean isUnresponsive, long backlogNanos) {
+    Candidate(NodeInfo node, Peer peer) {
+      this(
+          node, peer, peer.isDegraded() || peer.getLoad().isStalled(), peer.estimateBacklogNanos());
+    }
   }
 
   private record View(

@@ -14,9 +14,6 @@ final class ShardGroups {
   /** With more queued tasks than this per core, other tasks keep the cores busy. */
   private static final int BUSY_TASK_COUNT_PER_CORE = 2;
 
-  /** Applies where more threads gain little: on a busy node, and for a lookup. */
-  private static final int MIN_SERIAL_GROUP_SIZE = 8;
-
   private static final int MAX_TOP_ROWS = 10_000;
 
   private ShardGroups() {}
@@ -31,11 +28,12 @@ final class ShardGroups {
     int groupSize = 1;
     if (canGroup(fragment, isLookup)) {
       boolean isBusy = policy.getTaskCount() > BUSY_TASK_COUNT_PER_CORE * policy.getCoreCount();
+      // More threads gain little on a busy node or for a lookup, and each step compiles the
+      // fragment.
       groupSize =
-          Math.clamp(
-              Math.ceilDiv(shards.size(), policy.getCoreCount()),
-              isBusy || isLookup ? MIN_SERIAL_GROUP_SIZE : 1,
-              MAX_GROUP_SIZE);
+          isBusy || isLookup
+              ? MAX_GROUP_SIZE
+              : Math.clamp(Math.ceilDiv(shards.size(), policy.getCoreCount()), 1, MAX_GROUP_SIZE);
     }
     List<List<Shard>> groups = new ArrayList<>();
     groups.add(new ArrayList<>());

@@ -38,6 +38,7 @@ public final class ShardOwnership {
   private final Map<Long, WarmStandbys> standbysByTable = new ConcurrentHashMap<>();
 
   private final Map<Long, List<Shard>> prefetchedByTable = new HashMap<>();
+  private final Map<Long, Set<Shard>> ownedShardsByTable = new ConcurrentHashMap<>();
   private final Map<SharedScans.TableShard, Long> scanCountByShard =
       Caffeine.newBuilder()
           .expireAfterWrite(WARM_AFTER_SCAN)
@@ -77,6 +78,7 @@ public final class ShardOwnership {
         .retainAll(assignments.stream().map(Assignment::getTableId).collect(Collectors.toSet()));
 
     prefetchedByTable.keySet().retainAll(standbysByTable.keySet());
+    ownedShardsByTable.keySet().retainAll(standbysByTable.keySet());
     Map<Long, DoubleSummaryStatistics> sharesByTable = scans.measureShardMemoryShares();
     double memoryShare =
         sharesByTable.values().stream().mapToDouble(DoubleSummaryStatistics::getSum).sum();
@@ -88,6 +90,7 @@ public final class ShardOwnership {
           sharesByTable
               .getOrDefault(assignment.getTableId(), new DoubleSummaryStatistics())
               .getAverage();
+      ownedShardsByTable.put(assignment.getTableId(), Set.copyOf(assignment.owned));
       List<Shard> shardsInUse = listShardsInUse(assignment);
       List<Shard> warmStandbys =
           standbysByTable
@@ -138,8 +141,11 @@ public final class ShardOwnership {
 
   void recordScan(long tableId, List<Shard> shards) {
     scanCount.incrementAndGet();
+    Set<Shard> ownedShards = ownedShardsByTable.getOrDefault(tableId, Set.of());
     for (Shard shard : shards) {
-      scanCountByShard.merge(new SharedScans.TableShard(tableId, shard), 1L, Long::sum);
+      if (!ownedShards.contains(shard)) {
+        scanCountByShard.merge(new SharedScans.TableShard(tableId, shard), 1L, Long::sum);
+      }
     }
   }
 
