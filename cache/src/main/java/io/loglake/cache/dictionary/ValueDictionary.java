@@ -5,8 +5,9 @@ import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.Vectors;
-import java.util.Arrays;
-import java.util.Objects;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -110,16 +111,24 @@ public final class ValueDictionary {
   /** Returns the codes of those of the boxed {@code candidates} that have one; null is NULL. */
   public int[] findCodes(Set<@Nullable Object> candidates) {
     Class<?> valueClass = type.isLongBacked() ? Long.class : String.class;
+    List<Object> typedValues = new ArrayList<>();
+    IntArrayList codes = new IntArrayList();
+    for (Object candidate : candidates) {
+      if (candidate == null) {
+        codes.add(NULL_CODE);
+      } else if (valueClass.isInstance(candidate)) {
+        typedValues.add(candidate);
+      }
+    }
     ColumnVector values =
-        Vectors.createVector(
-            type.isLongBacked() ? DataType.BIGINT : DataType.VARCHAR,
-            candidates.stream().filter(valueClass::isInstance).toList());
+        Vectors.createVector(type.isLongBacked() ? DataType.BIGINT : DataType.VARCHAR, typedValues);
     int limit = codeLimit;
-    return IntStream.concat(
-            Arrays.stream(table.findCodes(KeyOrder.flattenKeys(values)))
-                .filter(code -> code != NULL_CODE && code < limit),
-            candidates.stream().filter(Objects::isNull).mapToInt(_ -> NULL_CODE))
-        .toArray();
+    for (int code : table.findCodes(KeyOrder.flattenKeys(values))) {
+      if (code != NULL_CODE && code < limit) {
+        codes.add(code);
+      }
+    }
+    return codes.toIntArray();
   }
 
   /** Returns the values of {@code codes[0..count)}. Overwrites {@code codes}. */

@@ -1,5 +1,8 @@
 package io.loglake.core.vector;
 
+import static io.loglake.core.ShortLists.mapList;
+import static io.loglake.core.ShortLists.sumLongs;
+
 import java.util.List;
 
 /** Rows in columnar form. Every column has {@code rowCount} values; there may be no column. */
@@ -10,11 +13,10 @@ public record Batch(List<ColumnVector> columns, int rowCount) {
 
   /** Returns the rows at {@code positions[0..count)}. */
   public Batch gather(int[] positions, int count) {
-    return new Batch(
-        columns.stream().map(column -> column.gather(positions, count)).toList(), count);
+    return new Batch(mapList(columns, column -> column.gather(positions, count)), count);
   }
 
   public long getSizeBytes() {
-    return columns.stream().mapToLong(ColumnVector::getSizeBytes).sum();
+    return sumLongs(columns, ColumnVector::getSizeBytes);
   }
 }

@@ -14,14 +14,17 @@ public record ObjectVector(@Nullable Object[] values, int size) implements Colum
       case null -> 0;
       case String text -> 48 + 2L * text.length();
       case byte[] bytes -> 16L + bytes.length;
-      case BigDecimal number ->
-          number.precision() <= DataType.MAX_DECIMAL_PRECISION ? 40 : 96 + number.precision() / 2;
+      case BigDecimal number -> estimateNumericBytes(number);
       case Collection<?> elements ->
           48 + elements.stream().mapToLong(element -> 8 + estimateBytes(element)).sum();
       case Map<?, ?> entries ->
           40L * entries.size() + estimateBytes(entries.keySet()) + estimateBytes(entries.values());
       default -> 24;
     };
+  }
+
+  private static long estimateNumericBytes(BigDecimal number) {
+    return number.precision() <= DataType.MAX_DECIMAL_PRECISION ? 40 : 96 + number.precision() / 2;
   }
 
   @Override
@@ -42,7 +45,8 @@ public record ObjectVector(@Nullable Object[] values, int size) implements Colum
   public long getSizeBytes() {
     long sizeBytes = 48 + 8L * values.length;
     for (Object value : values) {
-      sizeBytes += estimateBytes(value);
+      sizeBytes +=
+          value instanceof BigDecimal number ? estimateNumericBytes(number) : estimateBytes(value);
     }
     return sizeBytes;
   }

@@ -1,7 +1,5 @@
 package io.loglake.engine.aggregate;
 
-import java.util.stream.Stream;
-
 /**
  * The step of a function with mergeable states. A call names it by a suffix, as in {@code
  * stddev:merge}.
@@ -17,6 +15,8 @@ public enum AggregateStep {
   MERGE(":merge"),
   /** From states to the result, with the same last constant. */
   FINAL(":final");
+  private static final AggregateStep[] SUFFIXED_STEPS = {PARTIAL, MERGE, FINAL};
+
   private final String suffix;
 
   AggregateStep(String suffix) {
@@ -33,10 +33,12 @@ public enum AggregateStep {
   }
 
   public static AggregateStep parseStep(String function) {
-    return Stream.of(PARTIAL, MERGE, FINAL)
-        .filter(step -> function.endsWith(step.suffix))
-        .findFirst()
-        .orElse(COMPLETE);
+    for (AggregateStep step : SUFFIXED_STEPS) {
+      if (function.endsWith(step.suffix)) {
+        return step;
+      }
+    }
+    return COMPLETE;
   }
 
   public boolean readsStates() {

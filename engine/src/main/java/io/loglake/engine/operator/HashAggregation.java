@@ -1,5 +1,7 @@
 package io.loglake.engine.operator;
 
+import static io.loglake.core.ShortLists.mapList;
+
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
@@ -29,15 +31,14 @@ final class HashAggregation {
   HashAggregation(PlanNode.Aggregate node, List<DataType> inputTypes, MemoryAccount memory) {
     this.node = node;
     this.memory = memory;
-    table = new GroupTable(node.groupColumns().stream().map(inputTypes::get).toList(), memory);
-    callInputs = node.calls().stream().map(CallInput::new).toList();
+    table = new GroupTable(mapList(node.groupColumns(), inputTypes::get), memory);
+    callInputs = mapList(node.calls(), CallInput::new);
     accumulators =
-        node.calls().stream()
-            .map(
-                call ->
-                    AggregateRegistry.createAccumulator(
-                        call, inputTypes, !node.groupColumns().isEmpty(), memory))
-            .toList();
+        mapList(
+            node.calls(),
+            call ->
+                AggregateRegistry.createAccumulator(
+                    call, inputTypes, !node.groupColumns().isEmpty(), memory));
     accumulators.forEach(accumulator -> accumulator.ensureGroups(table.getGroupCount()));
     arrayBytesPerGroup = estimateArrayBytes(node);
   }

@@ -1,5 +1,7 @@
 package io.loglake.engine.operator;
 
+import static io.loglake.core.ShortLists.mapList;
+
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.ColumnVector;
@@ -40,7 +42,7 @@ final class ProjectOperator extends Operator {
     super(input, context);
     this.predicate = predicate == null ? null : ExpressionCompiler.compile(predicate);
     this.expressions = expressions;
-    evaluators = expressions.stream().map(ExpressionCompiler::compile).toList();
+    evaluators = mapList(expressions, ExpressionCompiler::compile);
     expressions.forEach(expression -> usedColumns.or(Expressions.findColumns(expression)));
     readColumns = predicate == null ? new BitSet() : Expressions.findColumns(predicate);
     readColumns.or(usedColumns);

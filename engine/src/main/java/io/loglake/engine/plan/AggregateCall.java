@@ -1,5 +1,7 @@
 package io.loglake.engine.plan;
 
+import static io.loglake.core.ShortLists.mapList;
+
 import io.loglake.core.type.DataType;
 import java.util.List;
 import java.util.Set;
@@ -40,15 +42,13 @@ public record AggregateCall(
   public AggregateCall selectInputColumns(List<Integer> columns) {
     return new AggregateCall(
         function,
-        arguments.stream().map(columns::indexOf).toList(),
+        mapList(arguments, columns::indexOf),
         constants,
         distinct,
         columns.indexOf(filterColumn),
-        ordering.stream()
-            .map(
-                key ->
-                    new SortKey(columns.indexOf(key.column()), key.descending(), key.nullsFirst()))
-            .toList(),
+        mapList(
+            ordering,
+            key -> new SortKey(columns.indexOf(key.column()), key.descending(), key.nullsFirst())),
         type);
   }
 }

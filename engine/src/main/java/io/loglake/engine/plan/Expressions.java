@@ -1,16 +1,20 @@
 package io.loglake.engine.plan;
 
+import static io.loglake.core.ShortLists.allMatch;
+import static io.loglake.core.ShortLists.concatLists;
+import static io.loglake.core.ShortLists.mapList;
+import static io.loglake.core.ShortLists.sumLongs;
+
 import io.loglake.core.type.DataType;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Structural operations on expressions. */
@@ -62,12 +66,18 @@ public final class Expressions {
   /** Returns the indexes of the input columns that {@code expression} reads. */
   public static BitSet findColumns(Expression expression) {
     BitSet columns = new BitSet();
-    switch (expression) {
-      case ColumnReference reference -> columns.set(reference.index());
-      case Call call -> call.arguments().forEach(argument -> columns.or(findColumns(argument)));
-      case Literal _ -> {}
-    }
+    addColumns(expression, columns);
     return columns;
+  }
+
+  private static void addColumns(Expression expression, BitSet columns) {
+    if (expression instanceof ColumnReference reference) {
+      columns.set(reference.index());
+    } else if (expression instanceof Call call) {
+      for (Expression argument : call.arguments()) {
+        addColumns(argument, columns);
+      }
+    }
   }
 
   /** Substitutes an expression for each column reference. */
@@ -78,9 +88,7 @@ public final class Expressions {
       case Call call ->
           new Call(
               call.function(),
-              call.arguments().stream()
-                  .map(argument -> replaceColumns(argument, replacement))
-                  .toList(),
+              mapList(call.arguments(), argument -> replaceColumns(argument, replacement)),
               call.type());
       case Literal _ -> expression;
     };
@@ -94,15 +102,15 @@ public final class Expressions {
   public static @Nullable List<Expression> tryInlineColumns(
       List<Expression> expressions, List<Expression> definitions) {
     int sourceNodeCount =
-        Stream.concat(expressions.stream(), definitions.stream())
-            .mapToInt(expression -> countNodes(expression, Integer.MAX_VALUE - 1))
-            .sum();
+        (int)
+            sumLongs(
+                concatLists(expressions, definitions),
+                expression -> countNodes(expression, Integer.MAX_VALUE - 1));
     int remainingNodeCount = Math.max(MIN_NODE_LIMIT, sourceNodeCount + MAX_ADDED_NODE_COUNT);
     List<Expression> results =
-        expressions.stream()
-            .map(
-                expression -> replaceColumns(expression, column -> definitions.get(column.index())))
-            .toList();
+        mapList(
+            expressions,
+            expression -> replaceColumns(expression, column -> definitions.get(column.index())));
     for (Expression result : results) {
       remainingNodeCount -= countNodes(result, remainingNodeCount);
       if (remainingNodeCount < 0) {
@@ -130,7 +138,7 @@ public final class Expressions {
   public static boolean isDeterministic(Expression expression) {
     return !(expression instanceof Call call)
         || (!isVolatileFunction(call.function())
-            && call.arguments().stream().allMatch(Expressions::isDeterministic));
+            && allMatch(call.arguments(), Expressions::isDeterministic));
   }
 
   /** Returns {@code CASE WHEN condition THEN value END}. */
@@ -141,15 +149,20 @@ public final class Expressions {
 
   /** Returns the operands of a top-level AND, or the predicate itself. */
   public static List<Expression> splitConjuncts(Expression predicate) {
-    return predicate instanceof Call call && call.function().equals("and")
-        ? call.arguments().stream().flatMap(argument -> splitConjuncts(argument).stream()).toList()
-        : List.of(predicate);
+    if (!(predicate instanceof Call call && call.function().equals("and"))) {
+      return List.of(predicate);
+    }
+    List<Expression> conjuncts = new ArrayList<>();
+    for (Expression argument : call.arguments()) {
+      conjuncts.addAll(splitConjuncts(argument));
+    }
+    return List.copyOf(conjuncts);
   }
 
   /** Returns one reference per column of {@code types}. */
   public static List<Expression> createReferences(List<DataType> types) {
-    return IntStream.range(0, types.size())
-        .<Expression>mapToObj(index -> new ColumnReference(index, types.get(index)))
-        .toList();
+    Expression[] references = new Expression[types.size()];
+    Arrays.setAll(references, index -> new ColumnReference(index, types.get(index)));
+    return List.of(references);
   }
 }

@@ -1,5 +1,9 @@
 package io.loglake.engine.plan;
 
+import static io.loglake.core.ShortLists.allMatch;
+import static io.loglake.core.ShortLists.concatLists;
+import static io.loglake.core.ShortLists.mapList;
+
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.value.Interval;
@@ -109,7 +113,7 @@ public sealed interface PlanNode {
       case Filter filter ->
           Expressions.isDeterministic(filter.predicate()) && isRepeatableScan(filter.input());
       case Project project ->
-          project.expressions().stream().allMatch(Expressions::isDeterministic)
+          allMatch(project.expressions(), Expressions::isDeterministic)
               && isRepeatableScan(project.input());
       default -> false;
     };
@@ -155,17 +159,16 @@ public sealed interface PlanNode {
 
   default List<DataType> getOutputTypes() {
     return switch (this) {
-      case TableScan node -> node.columns.stream().map(Column::type).toList();
+      case TableScan node -> mapList(node.columns, Column::type);
       case Input node -> node.types;
       case Replicate node ->
           Stream.concat(node.input.getOutputTypes().stream(), Stream.of(DataType.BIGINT)).toList();
       case Filter _, Sort _, UnionAll _ -> getChildren().getFirst().getOutputTypes();
-      case Project node -> node.expressions.stream().map(Expression::type).toList();
+      case Project node -> mapList(node.expressions, Expression::type);
       case Aggregate node ->
-          Stream.concat(
-                  node.groupColumns.stream().map(node.input.getOutputTypes()::get),
-                  node.calls.stream().map(AggregateCall::type))
-              .toList();
+          concatLists(
+              mapList(node.groupColumns, node.input.getOutputTypes()::get),
+              mapList(node.calls, AggregateCall::type));
       case Window node ->
           Stream.concat(
                   node.input.getOutputTypes().stream(),

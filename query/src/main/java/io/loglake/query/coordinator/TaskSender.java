@@ -1,5 +1,8 @@
 package io.loglake.query.coordinator;
 
+import static io.loglake.core.ShortLists.mapList;
+import static io.loglake.core.ShortLists.sumLongs;
+
 import com.google.common.collect.Sets;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
@@ -75,7 +78,7 @@ final class TaskSender {
    */
   record Template(TaskRequest request, List<byte[]> frames, long createdNanos) {
     long computeSizeBytes() {
-      return frames.stream().mapToLong(frame -> frame.length).sum();
+      return sumLongs(frames, frame -> frame.length);
     }
 
     TaskRequest createRequest(List<Shard> shards, int inlineBytes) {
@@ -240,7 +243,7 @@ final class TaskSender {
             return sendCoalescedTask(
                 node,
                 template,
-                units.stream().map(ShardLayout.Entry::shard).toList(),
+                mapList(units, ShardLayout.Entry::shard),
                 capInlineBudget(inlineBytes) / taskCount);
           }
         });
@@ -440,7 +443,7 @@ final class TaskSender {
             (_, failure) -> {
               if (failure != null) {
                 // The task may have left outputs that no reply has named.
-                addHolders(node.rpcAddress(), members.stream().map(NodeInfo::rpcAddress).toList());
+                addHolders(node.rpcAddress(), mapList(members, NodeInfo::rpcAddress));
                 call.cancel(false);
               }
             });

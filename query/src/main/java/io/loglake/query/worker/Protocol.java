@@ -1,5 +1,8 @@
 package io.loglake.query.worker;
 
+import static io.loglake.core.ShortLists.concatLists;
+import static io.loglake.core.ShortLists.sumLongs;
+
 import io.loglake.core.ErrorCode;
 import io.loglake.core.table.Shard;
 import io.loglake.core.type.DataType;
@@ -196,9 +199,10 @@ public final class Protocol {
   }
 
   public static byte[] joinFrames(byte[] header, List<byte[]> frames) {
-    List<byte[]> parts = Stream.concat(Stream.of(header), frames.stream()).toList();
+    List<byte[]> parts = concatLists(List.of(header), frames);
     ByteBuffer buffer =
-        ByteBuffer.allocate(parts.stream().mapToInt(part -> Integer.BYTES + part.length).sum());
+        ByteBuffer.allocate(
+            Math.toIntExact(sumLongs(parts, part -> Integer.BYTES + (long) part.length)));
     parts.forEach(part -> buffer.putInt(part.length).put(part));
     return buffer.array();
   }
@@ -238,7 +242,7 @@ public final class Protocol {
   }
 
   public static long computeSizeBytes(List<Batch> batches) {
-    return batches.stream().mapToLong(Batch::getSizeBytes).sum();
+    return sumLongs(batches, Batch::getSizeBytes);
   }
 
   /** Divides rows into {@code partitionCount} lists, without empty batches. */

@@ -1,5 +1,10 @@
 package io.loglake.scan.aggregate;
 
+import static io.loglake.core.ShortLists.allMatch;
+import static io.loglake.core.ShortLists.anyMatch;
+import static io.loglake.core.ShortLists.mapList;
+import static io.loglake.core.ShortLists.sumLongs;
+
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.VectorParts;
@@ -88,7 +93,7 @@ public final class CoveringKernel {
     this.dimensions = dimensions;
     this.indexedColumn = indexedColumn;
     condition = task.getConditions().isEmpty() ? null : task.getConditions().getFirst();
-    calls = aggregate.calls().stream().map(call -> KernelCall.match(task, call)).toList();
+    calls = mapList(aggregate.calls(), call -> KernelCall.match(task, call));
     valueColumns =
         calls.stream().flatMap(call -> Stream.ofNullable(call.column())).distinct().toList();
     statistics =
@@ -100,8 +105,8 @@ public final class CoveringKernel {
         getStatistics(calls.get(index)).addFunction(aggregate.calls().get(index).function());
       }
     }
-    isByKey = dimensions.stream().anyMatch(Dimension::isKey);
-    countsKeys = calls.stream().anyMatch(call -> call.kind() == KernelCall.Kind.KEY_COUNT);
+    isByKey = anyMatch(dimensions, Dimension::isKey);
+    countsKeys = anyMatch(calls, call -> call.kind() == KernelCall.Kind.KEY_COUNT);
   }
 
   /** Returns null if {@code aggregate} has another shape, or one that is not worth an index. */
@@ -109,12 +114,12 @@ public final class CoveringKernel {
       ScanTask task, PlanNode.Aggregate aggregate, ResultMemory resultMemory) {
     if (task.restrictsKeys()
         || task.getConditions().size() > 1
-        || !task.getConditions().stream().allMatch(Condition::isOnCodes)
-        || aggregate.calls().stream()
-            .anyMatch(
-                call ->
-                    call.filterColumn() >= 0
-                        || KernelCall.match(task, call).kind() == KernelCall.Kind.OTHER)) {
+        || !allMatch(task.getConditions(), Condition::isOnCodes)
+        || anyMatch(
+            aggregate.calls(),
+            call ->
+                call.filterColumn() >= 0
+                    || KernelCall.match(task, call).kind() == KernelCall.Kind.OTHER)) {
       return null;
     }
     List<Dimension> dimensions = new ArrayList<>();
@@ -177,7 +182,7 @@ public final class CoveringKernel {
         task.pipeline.scan().tableId(),
         indexedColumn.fieldId(),
         dimensions,
-        valueColumns.stream().map(Column::fieldId).toList());
+        mapList(valueColumns, Column::fieldId));
   }
 
   private @Nullable Batch computeRows(ResultMemory resultMemory) {
@@ -191,8 +196,7 @@ public final class CoveringKernel {
             .toList();
     task.recordColumnUse(columns);
     // A reader holds no block before its first use, and the loop below closes it after that.
-    List<ShardReader> shards =
-        task.shards.stream().map(shard -> task.openShard(shard, columns)).toList();
+    List<ShardReader> shards = mapList(task.shards, shard -> task.openShard(shard, columns));
     EntryGroups groups = createGroups(shards);
     if (groups == null) {
       return null;
@@ -289,7 +293,7 @@ public final class CoveringKernel {
     memory.updateUsage(
         scan.getSizeBytes()
             + BYTES_PER_GROUP * (long) result.getCount()
-            + Arrays.stream(statistics).mapToLong(ColumnStatistics::getSizeBytes).sum());
+            + sumLongs(Arrays.asList(statistics), ColumnStatistics::getSizeBytes));
   }
 
   private void addValues(CoveringScan scan, int groupLimit) {

@@ -1,5 +1,7 @@
 package io.loglake.scan.filter;
 
+import static io.loglake.core.ShortLists.mapList;
+
 import com.github.benmanes.caffeine.cache.Interner;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -8,11 +10,11 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.Literal;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Names a derived block by its kind and parameters. It hashes them once, not once per segment. */
@@ -24,7 +26,7 @@ public record BlockName(int hash, List<Object> parts) implements BlockKey.Index 
   private static final int MAX_PART_BYTES = 4096;
 
   public static BlockName of(Object... parts) {
-    List<Object> list = Stream.of(parts).map(BlockName::shortenPart).toList();
+    List<Object> list = mapList(Arrays.asList(parts), BlockName::shortenPart);
     return NAMES.intern(new BlockName(list.hashCode(), list));
   }
 

@@ -1,5 +1,8 @@
 package io.loglake.scan.funnel;
 
+import static io.loglake.core.ShortLists.anyMatch;
+import static io.loglake.core.ShortLists.sumLongs;
+
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.Runs;
@@ -119,7 +122,7 @@ final class FunnelKernel {
     boolean readsMostRows =
         query.needsEvents
             || query.readsAllRows
-            || sideAggregates.stream().anyMatch(side -> side.filterConditions.isEmpty());
+            || anyMatch(sideAggregates, side -> side.filterConditions.isEmpty());
     // The span index serves neither modes nor the literals of one query.
     boolean readsMostRuns =
         query.hasModes
@@ -157,15 +160,13 @@ final class FunnelKernel {
   private boolean fitsRowPath(Shard shard, List<SegmentReader> segments) {
     long maxRowCount = task.context.getOperatorMemoryShare() / ROW_PATH_BYTES_PER_ROW;
     return countRows(segments) <= maxRowCount
-        || segments.stream()
-                .mapToLong(
-                    segment -> new BucketParts(segment).countLargestPartRows(shard.buckets()))
-                .sum()
+        || sumLongs(
+                segments, segment -> new BucketParts(segment).countLargestPartRows(shard.buckets()))
             <= maxRowCount;
   }
 
   private static long countRows(List<SegmentReader> segments) {
-    return segments.stream().mapToLong(segment -> segment.getRuns().getRowCount()).sum();
+    return sumLongs(segments, segment -> segment.getRuns().getRowCount());
   }
 
   private void computeParts(

@@ -1,5 +1,10 @@
 package io.loglake.scan.funnel;
 
+import static io.loglake.core.ShortLists.allMatch;
+import static io.loglake.core.ShortLists.anyMatch;
+import static io.loglake.core.ShortLists.concatLists;
+import static io.loglake.core.ShortLists.mapList;
+
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
 import io.loglake.core.table.Column;
@@ -124,15 +129,9 @@ final class FunnelQuery {
             ? List.of()
             : task.createConditions(outputs.get(funnel.filterColumn()));
     steps =
-        funnel.arguments().stream()
-            .skip(1)
-            .map(
-                column ->
-                    Stream.concat(
-                            createStepConditions(task, outputs.get(column)).stream(),
-                            callFilter.stream())
-                        .toList())
-            .toList();
+        mapList(
+            funnel.arguments().subList(1, funnel.arguments().size()),
+            column -> concatLists(createStepConditions(task, outputs.get(column)), callFilter));
     writesStates = AggregateStep.parseStep(funnel.function()).writesStates();
     definition =
         writesStates
@@ -149,7 +148,7 @@ final class FunnelQuery {
     needsStepTimes = hasResult(AggregateCall.FUNNEL_TIMES_FUNCTION);
     needsEvents = writesStates || needsStepTimes;
 
-    List<Expression> groups = aggregate.groupColumns().stream().map(outputs::get).toList();
+    List<Expression> groups = mapList(aggregate.groupColumns(), outputs::get);
     keyPosition =
         IntStream.range(0, groups.size())
             .filter(
@@ -169,7 +168,7 @@ final class FunnelQuery {
         hiddenGroups.add(groups.get(position));
       }
     }
-    List<Expression> outputGroups = outputPositions.stream().map(groups::get).toList();
+    List<Expression> outputGroups = mapList(outputPositions, groups::get);
     outputGrouping =
         hasOuterAggregate
             ? new Grouping(task, outputGroups, memory)
@@ -177,13 +176,13 @@ final class FunnelQuery {
     hiddenGrouping = Grouping.createOpaque(task, hiddenGroups, memory);
 
     for (Condition condition : task.getConditions()) {
-      boolean isImplied = steps.stream().allMatch(step -> isImplied(condition, step));
+      boolean isImplied = allMatch(steps, step -> isImplied(condition, step));
       (isImplied ? impliedConditions : otherConditions).add(condition);
     }
     otherConditions.sort(Comparator.comparing(condition -> !condition.isOnCodes()));
     selectsOnlySteps =
         impliedConditions.size() == 1
-            && steps.stream().allMatch(step -> step.size() == 1)
+            && allMatch(steps, step -> step.size() == 1)
             && steps.stream()
                 .flatMap(step -> Objects.requireNonNull(step.getFirst().getValues()).stream())
                 .collect(Collectors.toSet())
@@ -196,7 +195,7 @@ final class FunnelQuery {
   }
 
   static boolean hasFunnel(PlanNode.Aggregate aggregate) {
-    return aggregate.calls().stream().anyMatch(FunnelQuery::isFunnel);
+    return anyMatch(aggregate.calls(), FunnelQuery::isFunnel);
   }
 
   /** Returns whether {@code call} is a result of this funnel; any other is a side aggregate. */
@@ -265,9 +264,9 @@ final class FunnelQuery {
   }
 
   private boolean hasResult(String function) {
-    return aggregate.calls().stream()
-        .anyMatch(
-            call -> AggregateStep.removeSuffix(call.function()).equals(function) && isResult(call));
+    return anyMatch(
+        aggregate.calls(),
+        call -> AggregateStep.removeSuffix(call.function()).equals(function) && isResult(call));
   }
 
   /** Where no row can satisfy two steps, {@link FunnelMode#STRICT_ONCE} changes nothing. */
@@ -299,12 +298,12 @@ final class FunnelQuery {
 
   /** Returns whether one of {@code premises} lists only values that {@code conclusion} lists. */
   static boolean isImplied(Condition conclusion, List<Condition> premises) {
-    return premises.stream()
-        .anyMatch(
-            premise ->
-                premise.getColumns().equals(conclusion.getColumns())
-                    && premise.getValues() != null
-                    && conclusion.getValues() != null
-                    && conclusion.getValues().containsAll(premise.getValues()));
+    return anyMatch(
+        premises,
+        premise ->
+            premise.getColumns().equals(conclusion.getColumns())
+                && premise.getValues() != null
+                && conclusion.getValues() != null
+                && conclusion.getValues().containsAll(premise.getValues()));
   }
 }

@@ -99,16 +99,14 @@ final class FunnelSegment {
         query.selectsOnlySteps && !hasNullTimes
             ? null
             : ScanFilter.restrict(candidates, query.impliedConditions, reader, context);
-    selectedRuns =
-        existence != null
-            ? existence.getAnyRuns()
-            : RunBounds.uniteRuns(
-                Arrays.stream(steps).map(Selection::getAnyRuns).toArray(long[][]::new), 0);
-    hasCertainSteps =
-        !hasRowFilter
-            && steps.length < Byte.SIZE
-            && Arrays.stream(steps)
-                .allMatch(step -> Bitmaps.countBits(step.getUncertainRuns()) == 0);
+    long[][] runsByStep = new long[steps.length][];
+    boolean isCertain = !hasRowFilter && steps.length < Byte.SIZE;
+    for (int step = 0; step < steps.length; step++) {
+      runsByStep[step] = steps[step].getAnyRuns();
+      isCertain &= Bitmaps.isEmpty(steps[step].getUncertainRuns());
+    }
+    selectedRuns = existence != null ? existence.getAnyRuns() : RunBounds.uniteRuns(runsByStep, 0);
+    hasCertainSteps = isCertain;
     clippedRuns = new long[selectedRuns.length];
     this.timeFilter = timeFilter;
     for (int word = 0; word < clippedRuns.length; word++) {

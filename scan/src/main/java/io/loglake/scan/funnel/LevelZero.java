@@ -1,5 +1,7 @@
 package io.loglake.scan.funnel;
 
+import static io.loglake.core.ShortLists.allMatch;
+
 import io.loglake.engine.expression.ExpressionCompiler;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
@@ -35,9 +37,9 @@ enum LevelZero {
                 aggregate.outer().groupColumns().stream().map(aggregate.outputs()::get))
             .anyMatch(expression -> Expressions.findColumns(expression).get(levelColumn));
     return !groupsDependOnLevel
-            && aggregate.outer().calls().stream()
-                .allMatch(
-                    call -> ignoresLevelZero(call, aggregate.outputs(), levelColumn, stepCount))
+            && allMatch(
+                aggregate.outer().calls(),
+                call -> ignoresLevelZero(call, aggregate.outputs(), levelColumn, stepCount))
         ? GROUPS
         : COUNTS;
   }

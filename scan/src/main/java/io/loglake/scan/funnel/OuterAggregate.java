@@ -1,5 +1,9 @@
 package io.loglake.scan.funnel;
 
+import static io.loglake.core.ShortLists.allMatch;
+import static io.loglake.core.ShortLists.anyMatch;
+import static io.loglake.core.ShortLists.mapList;
+
 import io.loglake.core.type.DataType;
 import io.loglake.engine.aggregate.AggregateRegistry;
 import io.loglake.engine.plan.AggregateCall;
@@ -40,7 +44,7 @@ record OuterAggregate(
           && Expressions.isDeterministic(filter.predicate())) {
         conjuncts.addFirst(filter.predicate());
       } else if (node instanceof PlanNode.Project project
-          && project.expressions().stream().allMatch(Expressions::isDeterministic)) {
+          && allMatch(project.expressions(), Expressions::isDeterministic)) {
         List<Expression> inlinedConjuncts =
             Expressions.tryInlineColumns(conjuncts, project.expressions());
         List<Expression> inlinedOutputs =
@@ -75,7 +79,7 @@ record OuterAggregate(
    * drops DISTINCT from counts of the key where no outer group can have a key twice.
    */
   @Nullable OuterAggregate tryIgnoreKeyValues(int keyColumn) {
-    List<Expression> groups = outer.groupColumns().stream().map(outputs::get).toList();
+    List<Expression> groups = mapList(outer.groupColumns(), outputs::get);
     List<Expression> columns = Expressions.createReferences(funnel.getOutputTypes());
     boolean hasUniqueKeys =
         IntStream.range(0, funnel.groupColumns().size())
@@ -105,8 +109,7 @@ record OuterAggregate(
         others.add(outputs.get(call.filterColumn()));
       }
     }
-    return others.stream()
-            .anyMatch(expression -> Expressions.findColumns(expression).get(keyColumn))
+    return anyMatch(others, expression -> Expressions.findColumns(expression).get(keyColumn))
         ? null
         : new OuterAggregate(
             new PlanNode.Aggregate(outer.input(), outer.groupColumns(), calls),

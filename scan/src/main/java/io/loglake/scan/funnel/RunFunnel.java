@@ -1,5 +1,8 @@
 package io.loglake.scan.funnel;
 
+import static io.loglake.core.ShortLists.mapList;
+import static io.loglake.core.ShortLists.sumLongs;
+
 import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.SegmentReader;
 import io.loglake.core.table.BucketRange;
@@ -40,17 +43,15 @@ final class RunFunnel implements ShardFunnel {
       }
     }
     bounds =
-        segments.stream()
-            .map(
-                segment ->
-                    new RunBounds(
-                        segment, indexes.findIndex(segment), indexes.findStepRanks(segment)))
-            .toList();
+        mapList(
+            segments,
+            segment ->
+                new RunBounds(segment, indexes.findIndex(segment), indexes.findStepRanks(segment)));
   }
 
   @Override
   public long getSelectedCount() {
-    return segments.stream().mapToLong(segment -> Bitmaps.countBits(segment.selectedRuns)).sum();
+    return sumLongs(segments, segment -> Bitmaps.countBits(segment.selectedRuns));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.loglake.scan.funnel;
 
+import static io.loglake.core.ShortLists.mapList;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.loglake.core.type.DataType;
@@ -207,9 +209,7 @@ final class WeightedAggregate {
     }
     Batch input =
         new Batch(
-            inputs.stream()
-                .map(expression -> ExpressionCompiler.compile(expression).evaluate(rows))
-                .toList(),
+            mapList(inputs, expression -> ExpressionCompiler.compile(expression).evaluate(rows)),
             rows.rowCount());
     List<ColumnVector> columns = new ArrayList<>();
     for (int column : source.outer().groupColumns()) {

@@ -1,5 +1,8 @@
 package io.loglake.scan.task;
 
+import static io.loglake.core.ShortLists.anyMatch;
+import static io.loglake.core.ShortLists.mapList;
+
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
@@ -66,18 +69,16 @@ final class ExpressionCaching {
   static ScanPipeline rewritePipeline(
       ScanScope scope, ScanPipeline pipeline, boolean allowsFailures) {
     ExpressionCaching caching = new ExpressionCaching(scope, pipeline, allowsFailures);
-    List<Expression> conjuncts =
-        pipeline.conjuncts().stream().map(caching::rewriteExpression).toList();
+    List<Expression> conjuncts = mapList(pipeline.conjuncts(), caching::rewriteExpression);
     List<Expression> outputs =
-        pipeline.outputs().stream()
-            .map(
-                output ->
-                    TimeBinning.tryMatch(scope.snapshot(), scope.shards(), pipeline, output) != null
-                            || CalendarFunctions.matches(
-                                pipeline, scope.getSchema().timeFieldId(), output)
-                        ? output
-                        : caching.rewriteExpression(output))
-            .toList();
+        mapList(
+            pipeline.outputs(),
+            output ->
+                TimeBinning.tryMatch(scope.snapshot(), scope.shards(), pipeline, output) != null
+                        || CalendarFunctions.matches(
+                            pipeline, scope.getSchema().timeFieldId(), output)
+                    ? output
+                    : caching.rewriteExpression(output));
     return new ScanPipeline(
         new PlanNode.TableScan(pipeline.scan().tableId(), caching.columns), conjuncts, outputs);
   }
@@ -90,9 +91,7 @@ final class ExpressionCaching {
     return column != null
         ? ExpressionDerivation.addReference(columns, column)
         : new Call(
-            call.function(),
-            call.arguments().stream().map(this::rewriteExpression).toList(),
-            call.type());
+            call.function(), mapList(call.arguments(), this::rewriteExpression), call.type());
   }
 
   private @Nullable Column findDerivedColumn(Call call) {
@@ -135,12 +134,12 @@ final class ExpressionCaching {
   /** The literals of a join on the bucket key differ by shard. */
   private boolean hasLookupOfBucketKey(Expression expression) {
     return expression instanceof Call call
-        && call.arguments().stream()
-            .anyMatch(
-                argument ->
-                    hasLookupOfBucketKey(argument)
-                        || (call.function().equals(Expressions.LOOKUP_FUNCTION)
-                            && pipeline.isColumn(argument, scope.getSchema().bucketFieldId())));
+        && anyMatch(
+            call.arguments(),
+            argument ->
+                hasLookupOfBucketKey(argument)
+                    || (call.function().equals(Expressions.LOOKUP_FUNCTION)
+                        && pipeline.isColumn(argument, scope.getSchema().bucketFieldId())));
   }
 
   /** A number or time in another type would take more memory than its conversion takes time. */

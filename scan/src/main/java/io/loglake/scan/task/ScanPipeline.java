@@ -1,5 +1,8 @@
 package io.loglake.scan.task;
 
+import static io.loglake.core.ShortLists.allMatch;
+import static io.loglake.core.ShortLists.anyMatch;
+
 import com.google.common.collect.Streams;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
@@ -28,7 +31,7 @@ public record ScanPipeline(
         node instanceof PlanNode.Filter || node instanceof PlanNode.Project
             ? tryMatch(node.getChildren().getFirst())
             : null;
-    if (input == null || !input.outputs.stream().allMatch(Expressions::isDeterministic)) {
+    if (input == null || !allMatch(input.outputs, Expressions::isDeterministic)) {
       return null;
     }
     if (node instanceof PlanNode.Filter filter) {
@@ -73,14 +76,14 @@ public record ScanPipeline(
   /** Returns {@code expressions} in terms of the scan's columns, or null if they grow too large. */
   private @Nullable List<Expression> tryInlineOutputs(List<Expression> expressions) {
     List<Expression> inlined = Expressions.tryInlineColumns(expressions, outputs);
-    return inlined == null
-        ? null
-        : Streams.zip(
+    return inlined != null && anyMatch(outputs, Expression.Literal.class::isInstance)
+        ? Streams.zip(
                 expressions.stream(),
                 inlined.stream(),
                 (source, result) ->
                     readsLiteralOutput(source) ? ExpressionCompiler.foldConstants(result) : result)
-            .toList();
+            .toList()
+        : inlined;
   }
 
   /** The result of a scalar subquery is a literal output. */
