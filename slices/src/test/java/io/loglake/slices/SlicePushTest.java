@@ -8,6 +8,8 @@ import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
+import io.loglake.core.storage.BucketPaths;
+import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
@@ -78,8 +80,9 @@ class SlicePushTest {
             .thenCompose(Objects.requireNonNull(handlers.get(method.name())));
       };
   private final ObjectStore remoteStore = new MemoryObjectStore();
+  private final NodeContext queryContext = createContext("query");
   private final SliceSubscriber subscriber =
-      new SliceSubscriber(createContext("query"), remoteStore, () -> nodes, server, client);
+      new SliceSubscriber(queryContext, remoteStore, () -> nodes, server, client);
   private SlicePublisher publisher = createPublisher();
 
   @Test
@@ -130,6 +133,21 @@ class SlicePushTest {
     subscriber.renewSubscriptions(List.of());
 
     assertThat(publisher.countReaders()).isZero();
+  }
+
+  @Test
+  void countsNoMissForLookupsOrCompactedFiles() {
+    List<ByteRange> ranges = List.of(new ByteRange(0, 1));
+    String freshPath = BucketPaths.addBuckets("fresh.parquet", BucketRange.ALL);
+    for (String path : List.of(freshPath, BucketPaths.addBuckets("old.parquet", SHARD.buckets()))) {
+      remoteStore.writeObject(path, new byte[1]).join();
+      subscriber.readRanges(path, ranges, ReadPriority.LOOKUP).join();
+      subscriber.readRanges(path, ranges, ReadPriority.SCAN).join();
+    }
+
+    assertThat(
+            queryContext.meterRegistry().counter("loglake.slices.reads", "result", "miss").count())
+        .isEqualTo(1);
   }
 
   @Test

@@ -82,7 +82,8 @@ public final class ShardOwnership {
     Map<Long, DoubleSummaryStatistics> sharesByTable = scans.measureShardMemoryShares();
     double memoryShare =
         sharesByTable.values().stream().mapToDouble(DoubleSummaryStatistics::getSum).sum();
-    loadingRoundCount = scans.isWarm() && memoryShare > 0 ? 0 : loadingRoundCount + 1;
+    boolean isWarm = scans.isWarm();
+    loadingRoundCount = isWarm && memoryShare > 0 ? 0 : loadingRoundCount + 1;
     hasCacheCapacity = memoryShare <= 1 && loadingRoundCount < MAX_LOADING_ROUND_COUNT;
     loadingPhase.advanceRound(loadingRoundCount == 0, memoryShare == 0);
     for (Assignment assignment : assignments) {
@@ -98,7 +99,7 @@ public final class ShardOwnership {
               .updateShards(
                   listCandidates(assignment),
                   shardsInUse,
-                  new WarmStandbys.CacheState(scans.isWarm(), memoryShare, shardShare),
+                  new WarmStandbys.CacheState(isWarm, memoryShare, shardShare),
                   Math.max(minSlowdown, slowdown));
       List<Shard> prefetched =
           Stream.concat(assignment.owned.stream(), warmStandbys.stream()).toList();

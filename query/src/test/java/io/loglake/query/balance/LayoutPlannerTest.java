@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,6 +60,17 @@ class LayoutPlannerTest {
       assertThat(layout.entries().stream().map(ShardLayout.Entry::shard)).doesNotHaveDuplicates();
       assertThat(ShardLayout.decode(layout.encode())).isEqualTo(layout);
     }
+  }
+
+  @Test
+  void addsShardsBeyondOnePerCoreOnlyForLargeTables() {
+    assertThat(
+            LongStream.of(1_000_000, 300_000_000, 600_000_000, 20_000_000_000L)
+                .mapToObj(rowCount -> new TableSize(rowCount, Map.of(), 250_000))
+                .map(size -> size.computeRangeCount(4, 32)))
+        .containsExactly(4, 32, 64, 128);
+    assertThat(new TableSize(300_000_000, Map.of(), 250_000).computeRangeCount(16, 32))
+        .isEqualTo(64);
   }
 
   @Test

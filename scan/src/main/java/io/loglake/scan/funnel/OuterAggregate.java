@@ -35,6 +35,13 @@ record OuterAggregate(
     PlanNode.Aggregate funnel) {
 
   static @Nullable OuterAggregate tryMatch(PlanNode.Aggregate outer) {
+    PlanNode source = outer.input();
+    while (source instanceof PlanNode.Filter || source instanceof PlanNode.Project) {
+      source = source.getChildren().getFirst();
+    }
+    if (!(source instanceof PlanNode.Aggregate funnel && FunnelQuery.hasFunnel(funnel))) {
+      return null;
+    }
     List<Expression> conjuncts = new ArrayList<>();
     List<Expression> outputs =
         new ArrayList<>(Expressions.createReferences(outer.input().getOutputTypes()));
@@ -58,7 +65,7 @@ record OuterAggregate(
         return null;
       }
     }
-    PlanNode.Aggregate funnel = (PlanNode.Aggregate) node;
+
     Set<Integer> readOutputs = new HashSet<>(outer.groupColumns());
     for (AggregateCall call : outer.calls()) {
       readOutputs.addAll(AggregateRegistry.listInputColumns(call));
@@ -69,9 +76,7 @@ record OuterAggregate(
         outputs.set(index, new Literal(null, outputs.get(index).type()));
       }
     }
-    return FunnelQuery.hasFunnel(funnel)
-        ? new OuterAggregate(outer, conjuncts, outputs, funnel)
-        : null;
+    return new OuterAggregate(outer, conjuncts, outputs, funnel);
   }
 
   /**
