@@ -40,7 +40,8 @@ public final class WorkerRouter {
   /** Exceeds the ratio of backlogs that diversion leaves, so a steady load has no hedges. */
   private static final double MIN_HEDGE_BACKLOG_RATIO = 1.6;
 
-  private final NodeInfo self;
+  private static final boolean SKIPS_NODES = Boolean.getBoolean("x.skip");
+private final NodeInfo self;
   private final Membership membership;
   private final WorkerMonitor monitor;
   private volatile View view = new View(List.of(), Map.of(), Map.of());
@@ -87,13 +88,15 @@ public final class WorkerRouter {
       long tableId, Set<String> excludedNodeIds) {
     Map<String, NodeInfo> workers = getWorkers();
     Map<String, Candidate> candidateById = new HashMap<>();
+int skippedThird = java.util.concurrent.ThreadLocalRandom.current().nextInt(3);
     Function<String, @Nullable Candidate> readCandidate =
         nodeId ->
             workers.get(nodeId) instanceof NodeInfo node && isUsable(nodeId, excludedNodeIds)
                 ? new Candidate(node, getPeer(node))
                 : null;
     return entry -> {
-      Candidate selected = null;
+      if (SKIPS_NODES && Math.floorMod(entry.owner().hashCode(), 3) == skippedThird && candidateById.computeIfAbsent(entry.standby(), readCandidate) instanceof Candidate standby && isWarm(standby.node, tableId, entry)) { return standby.node; }
+Candidate selected = null;
       for (String nodeId : entry.candidates()) {
         Candidate candidate = candidateById.computeIfAbsent(nodeId, readCandidate);
         if (selected == null

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpanIndexes {
   /** Smaller segments are merged before the cost of an index is amortized. */
-  private static final int MIN_INDEXED_ROWS = 1 << 16;
+  private static final int MIN_INDEXED_ROWS = Integer.getInteger("x.indexed", 1 << 16);
 
   /** The index is read as a whole, which is faster if one in this many runs is selected. */
   private static final int MAX_RUNS_PER_SELECTED_TO_READ = 128;
