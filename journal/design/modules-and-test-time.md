@@ -37,3 +37,7 @@ exited with 127. Short stub jobs did not show this. `xargs -P` replaced both.
 `HistoryBenchmarkTest` passed every repeated run alone and several full runs, then failed two full runs with an index out of bounds. The first guesses were a race in the oracle and the time of day.
 In fact `SourceTopicTest` creates a topic `history` with one partition, the benchmark expects four, and all classes of a JVM shared one cluster. Which classes share a JVM depends on timing.
 Renaming the topic would have left every other pair of 22 classes open to the same mistake, so each class now gets a new cluster and a new PostgreSQL server. The benchmark also names a topic that is too small.
+
+`QueryLifecycleTest.avoidsAWorkerThatOnlyItsCombinerReaches` failed one full run, and 18 of 18 times as the first test of a JVM: the answer was right, but no output was fetched, so its fault never occurred.
+Other keys and waiting for the layout did not help. The test now also tries the other coordinators until one fetches, and passes 16 of 16 runs, half of them in a new JVM.
+That the first coordinator runs the lookup itself while the owner looks slow is an inference.

@@ -132,11 +132,16 @@ class QueryLifecycleTest {
               .getFirst()
               .replaceAll("[^0-9]", "");
 
-      assertMatchesReference(
-          cluster,
+      String sql =
           "SELECT rpad(min(page), 10000000, 'x') FROM recent WHERE user_id = "
               + userId
-              + " GROUP BY user_id");
+              + " GROUP BY user_id";
+      List<String> expectedRows = assertMatchesReference(cluster, sql);
+      // Routing depends on timing, and a coordinator that runs the lookup itself fetches nothing.
+      for (int index = 1; index < cluster.services.size() && cutAddress.get() == null; index++) {
+        SqlSession session = cluster.openSession(cluster.services.get(index));
+        assertThat(TestCluster.runStatement(session, sql)).isEqualTo(expectedRows);
+      }
 
       assertThat(cutAddress).doesNotHaveNullValue();
     }

@@ -307,7 +307,7 @@ final class TestCluster implements AutoCloseable {
     return openSession(new ReferenceExecutor());
   }
 
-  private SqlSession openSession(PlanExecutor executor) {
+  SqlSession openSession(PlanExecutor executor) {
     return new SqlService(catalog, executor, store, Settings.DEFAULTS)
         .openSession("admin", Map.of());
   }
