@@ -8,7 +8,10 @@ import io.loglake.kafka.log.TransactionIndexRepair;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -23,19 +26,25 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchRequest.PartitionData;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicsDelta;
+import org.apache.kafka.server.ActionQueue;
+import org.apache.kafka.server.LogAppendResult;
+import org.apache.kafka.server.common.RequestLocal;
 import org.apache.kafka.server.quota.ReplicaQuota;
 import org.apache.kafka.server.quota.ReplicationQuotaManager;
 import org.apache.kafka.server.storage.log.FetchParams;
 import org.apache.kafka.server.transaction.AddPartitionsToTxnManager;
+import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.FetchDataInfo;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
 import org.apache.kafka.storage.internals.log.LogReadResult;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.apache.kafka.storage.internals.log.VerificationGuard;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import scala.Option;
@@ -102,6 +111,51 @@ public final class ValidatingReplicaManager extends ReplicaManager {
   public ReplicaFetcherManager createReplicaFetcherManager(
       Metrics metrics, Time time, ReplicationQuotaManager quota) {
     return new WitnessFetcherManager(this, metrics, time, quota, witness);
+  }
+
+  /** Answers with {@link RetriedBatches} where Kafka refuses a sequence number. */
+  @Override
+  public scala.collection.Map<TopicIdPartition, LogAppendResult> appendRecordsToLeader(
+      short requiredAcks,
+      boolean allowsInternalTopics,
+      AppendOrigin origin,
+      scala.collection.Map<TopicIdPartition, MemoryRecords> records,
+      RequestLocal requestLocal,
+      ActionQueue actionQueue,
+      scala.collection.Map<TopicPartition, VerificationGuard> verificationGuards,
+      short transactionVersion) {
+    Map<TopicIdPartition, LogAppendResult> results =
+        new HashMap<>(
+            CollectionConverters.asJava(
+                super.appendRecordsToLeader(
+                    requiredAcks,
+                    allowsInternalTopics,
+                    origin,
+                    records,
+                    requestLocal,
+                    actionQueue,
+                    verificationGuards,
+                    transactionVersion)));
+    results.replaceAll(
+        (name, result) ->
+            result.error() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+                ? resolveRefusal(name, records.apply(name), result)
+                : result);
+    return CollectionConverters.asScala(results);
+  }
+
+  private LogAppendResult resolveRefusal(
+      TopicIdPartition name, MemoryRecords records, LogAppendResult refusal) {
+    try {
+      // A produce request has exactly one batch for each partition.
+      return RetriedBatches.resolveRefusal(
+          getPartitionOrException(name.topicPartition()), records.firstBatch(), refusal);
+    } catch (RuntimeException exception) {
+      // The leader may have changed, or a segment may have been deleted. Clients retry this error.
+      LOG.warn("Cannot search {} for a retried batch", name, exception);
+      return new LogAppendResult(
+          refusal.logAppendSummary(), Optional.of(Errors.KAFKA_STORAGE_ERROR.exception()), false);
+    }
   }
 
   @Override
