@@ -47,3 +47,39 @@ Its CPU: streamed scans 24%, cached kernels 13%, lookups 13%, large loads 11%, t
 - The first 40 s after a restart build a backlog: code is compiled, and every lookup reads pages of all 30 days.
 - An eviction lists all blocks under the cache's lock, for which lookups wait when a low-priority thread holds it.
 - With six nodes the recent blocks in use grew to 110 MB a node, above the protected 88 MB. Scans routed to standbys are the likely cause.
+
+## Two later runs, at 340f7f20
+
+Both are full size, with no change in between. **Both miss the floors.**
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Machine | Idle at the start; profiler and thread dumps | Shared with other work, load average about 70 |
+| Warm-up, measured time (s) | 50, 30 | 120, 120 |
+| Busy blob and query cores, measured time | 19.2 | 9.1 |
+| Finished scans/s | 120.5, with the warm-up's backlog | 21.0, under the overload guard |
+| Core-seconds a scan | 0.160 | 0.433 |
+| Dashboard, ad hoc, long p99 (s) | 6.29, 11.65, 9.63 | infinite |
+| Lookup p99 (s) | 0.67 | 23.4 |
+| Failed queries | 0 | 9,595 |
+| Most resident bytes over stored bytes | 10.6% | 12.7% |
+| Answers equal to the oracle | 9 of 9 | 192 of 192 |
+
+Run 1 used 27 to 30 cores from 10 to 60 s, and its backlog had drained at 70 s. Its last 10 s, which had no burst of dashboards, took 13 cores,
+with a p99 of 86 ms for dashboards, 671 ms for ad hoc scans and 82 ms for lookups. That is too short to show a steady state.
+In run 2's warm-up, lookups mostly finished at 60 to 90 of 200 a second, and scans at about 5. Scan threads have a lower priority than lookups, which is the likely reason; this run was not profiled.
+
+| Share of the query nodes' CPU in run 1 (rows overlap) | 5 to 25 s | 50 to 70 s |
+|---|---|---|
+| Optimizing compiler | 23% | 8% |
+| Scan threads | 23% | 36% |
+| Large loads | 19% | 20% |
+| Lookups and their loads | 11% | 6% |
+| Page decompression | 6% | 14% |
+| `CoveringScan.addSegment` and `FunnelKernel.computeParts` | 4% | 5% |
+| Selection and removal of eviction victims | 0.4% | 0.6% |
+
+- No thread waited for the cache's lock in run 1's dumps.
+- Reuse of dashboard results would save little in the kernels.
+- The nodes evicted 850 to 1,130 MB/s from memory tiers of 798 MB after 30 s. Recent blocks in use grew to 611 MB, above the protected 559 MB.
+- Not tried: fewer loads of old days in a full cache, fewer pages for a cold lookup, and less compilation after a restart.
