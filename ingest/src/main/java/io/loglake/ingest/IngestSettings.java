@@ -53,6 +53,12 @@ public final class IngestSettings {
           "kafka.controller_count",
           "3",
           "Number of `kafka` nodes, 1 or 3, that are also controllers. A new cluster waits for that many nodes.");
+  public static final Setting<Duration> CONTROLLER_ZONE_TIMEOUT =
+      Setting.ofDuration(
+              "kafka.controller_zone_timeout",
+              "10m",
+              "Time for which a new cluster waits for `kafka` nodes of other zones before one `node.zone` gets a second controller.")
+          .requireRange("0s", "36500d");
   public static final Setting<Boolean> ACCEPT_DATA_LOSS =
       SingleStartOverride.createSetting(
           "kafka.accept_data_loss",
@@ -94,6 +100,7 @@ public final class IngestSettings {
           PORT,
           CONTROLLER_PORT,
           CONTROLLER_COUNT,
+          CONTROLLER_ZONE_TIMEOUT,
           ACCEPT_DATA_LOSS,
           TRIM_DELAY,
           CHECKPOINT_INTERVAL,

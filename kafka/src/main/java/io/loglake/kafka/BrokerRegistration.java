@@ -1,5 +1,6 @@
 package io.loglake.kafka;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
@@ -56,6 +57,9 @@ final class BrokerRegistration {
   private final Path copyFile;
   private final KafkaRegistry.Broker self;
   private final int configuredControllerCount;
+  private final String zone;
+  private final Duration zoneTimeout;
+  private final Stopwatch zoneWaitTime = Stopwatch.createUnstarted();
   private volatile LogDirectory.@Nullable Identity diskIdentity;
   private boolean hasRegistered;
 
@@ -83,6 +87,8 @@ final class BrokerRegistration {
             HostAndPort.fromParts(host, settings.get(IngestSettings.CONTROLLER_PORT)).toString(),
             rpcServer.getAddress());
     configuredControllerCount = settings.get(IngestSettings.CONTROLLER_COUNT);
+    zone = settings.get(NodeSettings.ZONE);
+    zoneTimeout = settings.get(IngestSettings.CONTROLLER_ZONE_TIMEOUT);
     readIdentity();
     rpcServer.registerHandler(
         GET_IDENTITY,
@@ -278,7 +284,25 @@ final class BrokerRegistration {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE, "Waiting for the Kafka nodes that have data");
     }
+    if (current.findBrokerId(self.nodeId()) == 0) {
+      checkControllerZone(current);
+    }
     return current;
+  }
+
+  /** Throws {@code UNAVAILABLE} while the free controller ids are reserved for other zones. */
+  private void checkControllerZone(KafkaRegistry registry) {
+    Duration delay =
+        QuorumZones.getRegistrationDelay(registry, catalog.getNodes(), zone, zoneTimeout);
+    if (zoneWaitTime.elapsed().compareTo(delay) < 0) {
+      if (!zoneWaitTime.isRunning()) {
+        zoneWaitTime.start();
+      }
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "Waiting up to %d s for kafka nodes of other zones, because node.zone=%s has a controller (see kafka.controller_zone_timeout)"
+              .formatted(delay.toSeconds(), zone));
+    }
   }
 
   /**

@@ -21,7 +21,9 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.IngestAdmin.PartitionStatus;
+import io.loglake.ingest.KafkaRegistry;
 import io.loglake.ingest.SourceTopics;
+import io.loglake.kafka.QuorumZones;
 import io.loglake.sql.RejectionReasons;
 import io.loglake.sql.SqlService;
 import io.loglake.sql.UserAccount;
@@ -55,7 +57,7 @@ public final class StatusEndpoint {
   private final SqlService sql;
   private final RejectionReasons rejectionReasons;
 
-  private record ClusterStatus(List<TableStatus> tables, List<?> nodes) {}
+  private record ClusterStatus(List<TableStatus> tables, List<?> nodes, List<String> warnings) {}
 
   /** The users who read all tables share {@code json}. */
   private record CachedStatus(ClusterStatus status, Supplier<byte[]> json) {
@@ -70,7 +72,8 @@ public final class StatusEndpoint {
                   status.tables().stream()
                       .filter(table -> user.canReadTable(table.tableId()))
                       .toList(),
-                  status.nodes()))
+                  status.nodes(),
+                  status.warnings()))
           : json.get();
     }
   }
@@ -207,7 +210,9 @@ public final class StatusEndpoint {
                         node.rpcAddress(),
                         "cores",
                         node.coreCount()))
-            .toList());
+            .toList(),
+        QuorumZones.listWarnings(
+            KafkaRegistry.openProperty(catalog).read().value(), catalog.getNodes()));
   }
 
   private TableStatus describeTable(
