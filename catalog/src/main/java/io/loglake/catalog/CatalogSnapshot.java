@@ -23,6 +23,9 @@ public interface CatalogSnapshot extends AutoCloseable {
    */
   Map<String, Catalog.Property> getProperties(String keyPrefix);
 
+  /** As {@link #getProperties}, for one key. */
+  Optional<Catalog.Property> findProperty(String key);
+
   /** Returns the table called {@code name}, or throws {@code UNDEFINED_TABLE}. */
   default TableSnapshot getTable(String name) {
     return findTable(name)

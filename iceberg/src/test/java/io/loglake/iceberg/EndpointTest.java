@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Snapshot;
@@ -63,7 +64,8 @@ import org.junit.jupiter.api.Test;
 /** Calls both endpoints with the Java clients of Iceberg and of AWS. */
 class EndpointTest {
   private static final S3Credentials.KeyOwner READER =
-      new S3Credentials.KeyOwner("reader", "password", () -> false, _ -> true);
+      new S3Credentials.KeyOwner(
+          "reader", "password", () -> false, _ -> true, () -> Set.of("public"));
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final TableIdentifier EVENTS = TableIdentifier.of("public", "events");
 

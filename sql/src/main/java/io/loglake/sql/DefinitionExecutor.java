@@ -9,20 +9,24 @@ import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.sql.binder.RelationId;
 import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.SqlException;
+import io.loglake.sql.parser.TableReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Executes the statements that change tables, views, users and grants. */
+/** Executes the statements that change schemas, tables, views, users and grants. */
 final class DefinitionExecutor {
   private final SqlService service;
   private final Catalog catalog;
@@ -40,7 +44,10 @@ final class DefinitionExecutor {
    * @param reservedTableId the id of the table that the statement creates
    */
   record PendingDefinition(
-      Command.Definition command, Set<String> targetIds, OptionalLong reservedTableId)
+      Command.Definition command,
+      UserIdentity user,
+      Set<String> targetIds,
+      OptionalLong reservedTableId)
       implements PendingChanges.Entry {}
 
   /** The session that commits. {@code cancellationCheck} throws to prevent the commit. */
@@ -57,30 +64,6 @@ final class DefinitionExecutor {
     users = service.getUsers();
   }
 
-  static void checkPrivilege(Command.Definition command, UserAccount user) {
-    boolean changesOwnPassword =
-        command instanceof Command.DefineUser change
-            && !change.isNew()
-            && change.name().equals(user.name())
-            && change.isAdmin() == null
-            && change.isRestricted() == null
-            && change.maxConcurrentQueries() == null
-            && change.timeLimitMillis() == null
-            && change.memoryLimitBytes() == null;
-    if (!changesOwnPassword) {
-      checkAdministrator(user, getCommandTag(command));
-    }
-  }
-
-  static void checkAdministrator(UserAccount user, String statementName) {
-    if (!user.isAdmin()) {
-      throw new LogLakeException(
-          ErrorCode.INSUFFICIENT_PRIVILEGE,
-          "permission denied: user \"%s\" has the role %s, and %s requires the role admin"
-              .formatted(user.name(), user.getRoleName(), statementName));
-    }
-  }
-
   /**
    * Returns the latest definitions after {@code definitions}, in a batch that is never committed.
    */
@@ -92,12 +75,15 @@ final class DefinitionExecutor {
 
   /** Returns nothing if IF EXISTS or IF NOT EXISTS skips {@code command}. */
   Optional<PendingDefinition> validateDefinition(
-      List<PendingDefinition> earlier, Command.Definition command) {
+      List<PendingDefinition> earlier, Command.Definition command, UserIdentity user) {
     DefinitionBatch batch = catalog.createValidationBatch();
     Set<String> targetIds = DefinitionTargets.findTargetIds(batch, command);
     earlier.forEach(definition -> addToBatch(batch, definition, _ -> {}, _ -> {}));
     if (!addToBatch(
-        batch, new PendingDefinition(command, targetIds, OptionalLong.empty()), _ -> {}, _ -> {})) {
+        batch,
+        new PendingDefinition(command, user, targetIds, OptionalLong.empty()),
+        _ -> {},
+        _ -> {})) {
       return Optional.empty();
     }
     return Optional.of(
@@ -105,6 +91,7 @@ final class DefinitionExecutor {
             command instanceof Command.DefineUser define
                 ? UserDirectory.replacePasswordWithVerifier(define)
                 : command,
+            user,
             targetIds,
             command instanceof Command.CreateTable
                 ? OptionalLong.of(catalog.reserveTableId())
@@ -112,11 +99,15 @@ final class DefinitionExecutor {
   }
 
   void executeDefinition(Command.Definition command, Caller caller) {
-    commitEntries(
-        List.of(new PendingDefinition(command, Set.of(), OptionalLong.empty())),
-        _ -> {},
-        caller,
-        catalog::changeDefinitions);
+    var definition = new PendingDefinition(command, caller.user(), Set.of(), OptionalLong.empty());
+    if (command instanceof Command.CreateTable && storesOwner(definition)) {
+      // The owner is stored under the final table id. An invalid statement must not reserve one.
+      previewDefinitions(List.of(definition));
+      definition =
+          new PendingDefinition(
+              command, caller.user(), Set.of(), OptionalLong.of(catalog.reserveTableId()));
+    }
+    commitEntries(List.of(definition), _ -> {}, caller, catalog::changeDefinitions);
   }
 
   /**
@@ -142,7 +133,12 @@ final class DefinitionExecutor {
       case Command.DropTable _ -> "DROP TABLE";
       case Command.CreateView _ -> "CREATE VIEW";
       case Command.DropViews _ -> "DROP VIEW";
-      case Command.ChangeGrants change -> change.isGrant() ? "GRANT" : "REVOKE";
+      case Command.CreateSchema _ -> "CREATE SCHEMA";
+      case Command.SetSchemaOwner _ -> "ALTER SCHEMA";
+      case Command.DropSchemas _ -> "DROP SCHEMA";
+      case Command.CreateRole _ -> "CREATE ROLE";
+      case Command.ReassignOwned _ -> "REASSIGN OWNED";
+      case Command.GrantOrRevoke change -> change.isGrant() ? "GRANT" : "REVOKE";
       case Command.DefineUser define -> define.isNew() ? "CREATE ROLE" : "ALTER ROLE";
       case Command.DropUser _ -> "DROP ROLE";
     };
@@ -160,29 +156,29 @@ final class DefinitionExecutor {
             .toList();
     List<String> notices = new ArrayList<>();
     Consumer<DefinitionBatch> authorization =
-        batch -> {
-          UserAccount user = UserDirectory.getAccount(batch, caller.user());
-          commands.forEach(command -> checkPrivilege(command, user));
-        };
+        batch ->
+            DefinitionAuthorizer.checkAdministrator(
+                UserDirectory.getAccount(CatalogReader.of(batch), caller.user()), "RESUME INGEST");
     committer.accept(
         batch -> {
           notices.clear();
-          authorization.accept(batch);
           precondition.accept(batch);
           List<Consumer<IngestControl>> topicActions = new ArrayList<>();
-          UserAccount user = UserDirectory.getAccount(batch, caller.user());
           for (PendingChanges.Entry entry : entries) {
             switch (entry) {
               case PendingDefinition definition ->
                   addToBatch(batch, definition, topicActions::add, notices::add);
               case PendingChanges.PendingWrite pending -> {
-                pending.checkPreconditions(batch, user);
+                pending.checkPreconditions(batch, caller.user());
                 if (pending.write().truncates()) {
                   topicActions.add(
                       ingest -> ingest.prepareTruncate(pending.write().table(), batch));
                 }
               }
             }
+          }
+          if (entries.stream().anyMatch(DefinitionExecutor::storesOwner)) {
+            Ownership.deleteUnusedProperties(batch);
           }
           topicActions.forEach(optionalIngest.get()::ifPresent);
           caller.cancellationCheck().run();
@@ -219,14 +215,35 @@ final class DefinitionExecutor {
     }
   }
 
-  /** Returns false if IF EXISTS or IF NOT EXISTS skips {@code command}. */
+  private static boolean storesOwner(PendingChanges.Entry entry) {
+    return entry instanceof PendingDefinition definition
+        && !definition.user().equals(UserIdentity.ADMIN)
+        && (definition.command() instanceof Command.CreateTable
+            || definition.command() instanceof Command.CreateView);
+  }
+
+  /**
+   * Authorizes {@code definition} against {@code batch}, which commits only if no definition has
+   * changed since. Returns false if IF EXISTS or IF NOT EXISTS skips it.
+   */
   private boolean addToBatch(
       DefinitionBatch batch,
       PendingDefinition definition,
       Consumer<Consumer<IngestControl>> topicActionConsumer,
       Consumer<String> noticeConsumer) {
     ViewSchema views = new ViewSchema(service, batch);
+    CatalogReader reader = CatalogReader.of(batch);
+    Privileges privileges = Privileges.readPrivileges(reader, definition.user());
+    var authorizer = new DefinitionAuthorizer(privileges, getCommandTag(definition.command()));
+    authorizer.authorizeCommand(definition.command());
     switch (definition.command()) {
+      case Command.SetRelationOwner set ->
+          Ownership.setOwner(
+              batch,
+              reader
+                  .findRelation(set.tableName())
+                  .orElseThrow(new TableReference(null, set.tableName())::createUndefinedError),
+              UserDirectory.getRole(reader, set.ownerName()).name());
       case Command.AlterTable alter
           when views.findView(alter.tableName()).orElse(null) instanceof ViewDefinition view -> {
         if (!(alter instanceof Command.RenameTable rename)) {
@@ -234,21 +251,15 @@ final class DefinitionExecutor {
               ErrorCode.WRONG_OBJECT_TYPE,
               "\"%s\" is a view: rename it, or use CREATE OR REPLACE VIEW".formatted(view.name()));
         }
-        views.renameView(view, rename.newName());
+        views.renameView(view, rename.newRelationName());
       }
       case Command.CreateTable create -> {
         if (create.ifNotExists() && views.hasRelation(create.name())) {
           return false;
         }
         views.checkNoView(create.name());
-        definition
-            .reservedTableId()
-            .ifPresentOrElse(
-                tableId ->
-                    batch.createTable(tableId, create.name(), create.columns(), create.options()),
-                () -> batch.createTable(create.name(), create.columns(), create.options()));
-        TableOptions.validateNewOptions(create.options());
-        TableDefinition table = batch.getTable(create.name());
+        TableDefinition table =
+            createTable(batch, create, definition.reservedTableId(), privileges.getUser());
         topicActionConsumer.accept(control -> control.prepareCreate(table, batch, noticeConsumer));
       }
       case Command.AddColumn add -> {
@@ -295,23 +306,111 @@ final class DefinitionExecutor {
         if (drop.ifExists() && batch.findTable(drop.name()).isEmpty()) {
           return false;
         }
-        TableDefinition table = batch.getTable(drop.name());
-        views.dropDependentViews(table, drop.cascades());
-        batch.dropTable(drop.name());
-        topicActionConsumer.accept(control -> prepareDrop(control, table));
+        dropTable(batch, drop.name(), drop.cascades(), topicActionConsumer);
       }
-      case Command.CreateView create -> views.defineView(create);
+      case Command.CreateView create -> views.defineView(create, privileges);
       case Command.DropViews drop -> views.dropViews(drop);
-      case Command.ChangeGrants change ->
-          UserDirectory.changeGrants(batch, change, views, noticeConsumer);
+      case Command.CreateSchema create -> {
+        UserAccount owner =
+            UserDirectory.getRole(
+                reader, Objects.requireNonNullElse(create.ownerName(), privileges.getUserName()));
+        if (create.ifNotExists() && SchemaDirectory.findSchema(reader, create.name()).isPresent()) {
+          return false;
+        }
+        SchemaDirectory.createSchema(batch, create.name(), owner.name());
+      }
+      case Command.SetSchemaOwner set ->
+          SchemaDirectory.setOwner(
+              batch,
+              SchemaDirectory.getSchema(reader, set.name()),
+              UserDirectory.getRole(reader, set.ownerName()).name());
+      case Command.DropSchemas drop -> {
+        return dropSchemas(batch, drop, topicActionConsumer);
+      }
+      case Command.ReassignOwned reassign -> {
+        String newOwnerName = UserDirectory.getRole(reader, reassign.newOwnerName()).name();
+        for (String name : reassign.ownerNames()) {
+          Ownership.reassignObjects(
+              batch, UserDirectory.getRole(reader, name).name(), newOwnerName);
+        }
+      }
+      case Command.GrantOrRevoke change ->
+          new GrantExecutor(batch, change, authorizer, noticeConsumer).executeStatement();
       case Command.DefineUser define -> users.defineUser(batch, define);
+      case Command.CreateRole create -> UserDirectory.createRole(batch, create.name());
       case Command.DropUser drop -> {
-        boolean userExists = UserDirectory.findStoredAccount(batch, drop.name()).isPresent();
-        users.dropUser(batch, drop);
-        return userExists;
+        return UserDirectory.dropUser(batch, drop);
       }
     }
     return true;
+  }
+
+  /** {@code reservedTableId} is empty for the built-in administrator, and during validation. */
+  private static TableDefinition createTable(
+      DefinitionBatch batch,
+      Command.CreateTable create,
+      OptionalLong reservedTableId,
+      UserAccount creator) {
+    Map<String, String> options =
+        creator.isAdmin()
+            ? create.options()
+            : DefaultTopics.isolateTopic(create.options(), reservedTableId.orElse(0));
+    reservedTableId.ifPresentOrElse(
+        tableId -> batch.createTable(tableId, create.name(), create.columns(), options),
+        () -> batch.createTable(create.name(), create.columns(), options));
+    TableOptions.validateNewOptions(options);
+    if (creator.isAdmin()) {
+      DefaultTopics.checkUnusedTopic(batch, create);
+    }
+    TableDefinition table = batch.getTable(create.name());
+    Ownership.setOwner(batch, RelationId.ofTable(table.tableId()), creator.name());
+    return table;
+  }
+
+  private void dropTable(
+      DefinitionBatch batch,
+      String name,
+      boolean cascades,
+      Consumer<Consumer<IngestControl>> topicActionConsumer) {
+    TableDefinition table = batch.getTable(name);
+    new ViewSchema(service, batch).dropDependentViews(table, cascades);
+    batch.dropTable(name);
+    topicActionConsumer.accept(control -> prepareDrop(control, table));
+  }
+
+  /** Returns false if IF EXISTS skips every schema. */
+  private boolean dropSchemas(
+      DefinitionBatch batch,
+      Command.DropSchemas drop,
+      Consumer<Consumer<IngestControl>> topicActionConsumer) {
+    CatalogReader reader = CatalogReader.of(batch);
+    List<SchemaDirectory.Schema> schemas =
+        drop.names().stream()
+            .distinct()
+            .filter(
+                name -> !drop.ifExists() || SchemaDirectory.findSchema(reader, name).isPresent())
+            .map(name -> SchemaDirectory.getSchema(reader, name))
+            .toList();
+    for (SchemaDirectory.Schema schema : schemas) {
+      SchemaDirectory.checkNotPublic(schema);
+      for (String name : SchemaDirectory.listRelationNames(batch, schema)) {
+        if (!drop.cascades()) {
+          throw new SqlException(
+              ErrorCode.DEPENDENT_OBJECTS_EXIST,
+              "schema \"%s\" is not empty: relation=%s".formatted(schema.name(), name),
+              0,
+              "DROP SCHEMA with CASCADE also drops its tables and views.");
+        }
+        if (batch.findTable(name).isPresent()) {
+          dropTable(batch, name, true, topicActionConsumer);
+        } else {
+          new ViewSchema(service, batch)
+              .dropViews(new Command.DropViews(List.of(name), true, true));
+        }
+      }
+      SchemaDirectory.deleteSchema(batch, schema);
+    }
+    return !schemas.isEmpty();
   }
 
   private static boolean hasColumn(TableDefinition table, String name) {

@@ -1,12 +1,12 @@
 package io.loglake.sql;
 
+import com.google.common.collect.Streams;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
 import io.loglake.sql.parser.Command;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,15 +19,38 @@ final class DefinitionTargets {
   static Set<String> findTargetIds(DefinitionBatch batch, Command.Definition command) {
     Stream<String> targetIds =
         switch (command) {
-          case Command.CreateTable _, Command.CreateView _ -> Stream.empty();
+          case Command.CreateTable _, Command.CreateView _, Command.CreateRole _ -> Stream.empty();
+          case Command.SetRelationOwner set ->
+              Stream.concat(
+                  streamRelationIds(batch, List.of(set.tableName())),
+                  streamUserIds(batch, List.of(set.ownerName())));
           case Command.AlterTable alter -> streamRelationIds(batch, List.of(alter.tableName()));
           case Command.DropTable drop -> streamRelationIds(batch, List.of(drop.name()));
           case Command.DropViews drop -> streamRelationIds(batch, drop.names());
-          case Command.ChangeGrants change ->
+          case Command.CreateSchema create ->
+              streamUserIds(batch, Stream.ofNullable(create.ownerName()).toList());
+          case Command.SetSchemaOwner set ->
               Stream.concat(
-                  streamRelationIds(
-                      batch, Objects.requireNonNullElse(change.relationNames(), List.of())),
-                  streamUserIds(batch, change.userNames()));
+                  streamSchemaIds(batch, List.of(set.name())),
+                  streamUserIds(batch, List.of(set.ownerName())));
+          case Command.DropSchemas drop -> streamSchemaIds(batch, drop.names());
+          case Command.ReassignOwned reassign ->
+              Stream.concat(
+                  streamUserIds(batch, reassign.ownerNames()),
+                  streamUserIds(batch, List.of(reassign.newOwnerName())));
+          case Command.ChangeGrants change ->
+              Streams.concat(
+                  streamRelationIds(batch, change.relationNames()),
+                  streamSchemaIds(batch, change.schemaNames()),
+                  streamUserIds(batch, change.granteeNames()));
+          case Command.ChangeSchemaGrants change ->
+              Stream.concat(
+                  streamSchemaIds(batch, change.schemaNames()),
+                  streamUserIds(batch, change.granteeNames()));
+          case Command.ChangeMemberships change ->
+              Stream.concat(
+                  streamUserIds(batch, change.roleNames()),
+                  streamUserIds(batch, change.granteeNames()));
           case Command.DefineUser define ->
               define.isNew() ? Stream.empty() : streamUserIds(batch, List.of(define.name()));
           case Command.DropUser drop -> streamUserIds(batch, List.of(drop.name()));
@@ -39,7 +62,7 @@ final class DefinitionTargets {
     if (!definition.targetIds().containsAll(findTargetIds(batch, definition.command()))) {
       throw new LogLakeException(
           ErrorCode.UNDEFINED_OBJECT,
-          "the transaction was rolled back, because another session replaced the table, view, user or password that its %s had seen"
+          "the transaction was rolled back, because another session replaced the schema, table, view, user or password that its %s had seen"
               .formatted(DefinitionExecutor.getCommandTag(definition.command())));
     }
   }
@@ -63,5 +86,11 @@ final class DefinitionTargets {
     return names.stream()
         .flatMap(name -> UserDirectory.findStoredAccount(batch, name).stream())
         .map(user -> user.name() + "/user/" + user.userId() + user.scramVerifier());
+  }
+
+  private static Stream<String> streamSchemaIds(DefinitionBatch batch, List<String> names) {
+    return names.stream()
+        .flatMap(name -> SchemaDirectory.findSchema(CatalogReader.of(batch), name).stream())
+        .map(schema -> schema.name() + "/schema/" + schema.schemaId());
   }
 }

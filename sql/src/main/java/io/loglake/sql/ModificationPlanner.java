@@ -9,6 +9,7 @@ import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.table.RowIds;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
@@ -21,6 +22,7 @@ import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.binder.InsertBinder;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.TableReference;
 import io.loglake.sql.plan.PlanBuilder;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +84,7 @@ final class ModificationPlanner {
           _ ->
               new Outcome(
                   getStatementName(command),
-                  truncate.tableNames().stream()
+                  truncate.tables().stream()
                       .map(
                           name ->
                               new TableWrite(
@@ -95,7 +97,7 @@ final class ModificationPlanner {
   }
 
   private Function<PlanRunner, Outcome> planInsert(Command.Insert insert) {
-    TableDefinition table = getTable(insert.tableName(), Command.WritePrivilege.INSERT);
+    TableDefinition table = getTable(insert.table(), Command.WritePrivilege.INSERT);
     List<Column> targets = listTargets(table, insert.columnNames(), "INSERT");
     List<Column> boundTargets = DecimalColumns.listBoundTargets(table, targets);
     BoundQuery query =
@@ -112,7 +114,7 @@ final class ModificationPlanner {
   }
 
   private Function<PlanRunner, Outcome> planCopy(Command.CopyFrom copy, CopySource source) {
-    TableDefinition table = getTable(copy.tableName(), Command.WritePrivilege.INSERT);
+    TableDefinition table = getTable(copy.table(), Command.WritePrivilege.INSERT);
     List<Column> targets = listTargets(table, copy.columnNames(), "COPY");
     List<Column> fields =
         targets.stream()
@@ -168,7 +170,7 @@ final class ModificationPlanner {
   }
 
   private Function<PlanRunner, Outcome> planDelete(Command.Delete delete) {
-    TableDefinition table = getTable(delete.tableName(), Command.WritePrivilege.DELETE);
+    TableDefinition table = getTable(delete.table(), Command.WritePrivilege.DELETE);
     if (environment.findPendingWrite(table.name()).isEmpty()
         && environment.getSnapshot().getTable(table.name()).getDefinition().tableId()
             != table.tableId()) {
@@ -197,7 +199,7 @@ final class ModificationPlanner {
   }
 
   private Function<PlanRunner, Outcome> planRejectedRecordDelete(Command.Selection selection) {
-    DefinitionExecutor.checkAdministrator(
+    DefinitionAuthorizer.checkAdministrator(
         environment.getUser(), "DELETE FROM system.rejected_records");
     // The first names are those of RowIds.listColumns for TableSchema.REJECTED_RECORDS.
     BoundQuery query =
@@ -280,21 +282,23 @@ final class ModificationPlanner {
   }
 
   private Function<PlanRunner, Outcome> planCreateTable(Command.CreateTableAs create) {
-    DefinitionExecutor.checkAdministrator(environment.getUser(), getStatementName(create));
+    RelationName name = environment.getNameResolver().resolveNewName(create.table());
+    new DefinitionAuthorizer(environment.getPrivileges(), getStatementName(create))
+        .checkNewRelation(name);
     BoundQuery query = binder.bindStatement(create.query().tree());
     return runner -> {
       DefinitionBatch preview = changes.previewDefinitions();
-      if (preview.findTable(create.name()).isPresent()
-          || ViewDirectory.findView(preview, create.name()).isPresent()) {
+      if (CatalogReader.of(preview).findRelation(name.toCatalogName()).isPresent()) {
         if (create.ifNotExists()) {
           changes.awaitBackup();
           return new Outcome(getStatementName(create), List.of());
         }
         throw new LogLakeException(
-            ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(create.name()));
+            ErrorCode.DUPLICATE_TABLE,
+            "relation \"%s\" already exists".formatted(name.toCatalogName()));
       }
       // An invalid definition fails before the query runs.
-      Command.CreateTable draft = ResultTables.defineTable(create, binder, query, List.of());
+      Command.CreateTable draft = ResultTables.defineTable(name, create, binder, query, List.of());
       preview.createTable(draft.name(), draft.columns(), draft.options());
       if (!ResultTables.needsRows(query)) {
         return createTable(draft, query, sink -> runQuery(runner, query, sink));
@@ -309,7 +313,7 @@ final class ModificationPlanner {
                   return batch;
                 });
         return createTable(
-            ResultTables.defineTable(create, binder, query, cancelableRows),
+            ResultTables.defineTable(name, create, binder, query, cancelableRows),
             query,
             cancelableRows::forEach);
       }
@@ -361,7 +365,8 @@ final class ModificationPlanner {
     return table.schema().columns().stream().filter(column -> !column.isHidden()).toList();
   }
 
-  private TableDefinition getTable(String name, Command.WritePrivilege privilege) {
+  private TableDefinition getTable(TableReference reference, Command.WritePrivilege privilege) {
+    String name = environment.getNameResolver().resolveName(reference).toCatalogName();
     DefinitionBatch preview = changes.previewDefinitions();
     if (ViewDirectory.findView(preview, name).isPresent()) {
       throw new LogLakeException(
@@ -369,7 +374,7 @@ final class ModificationPlanner {
           "%s on view \"%s\" is not supported".formatted(privilege, name));
     }
     TableDefinition table = preview.getTable(name);
-    WriteGrant.checkPrivilege(environment.getUser(), privilege, table);
+    WriteGrant.checkPrivilege(environment.getPrivileges(), privilege, table);
     return table;
   }
 }

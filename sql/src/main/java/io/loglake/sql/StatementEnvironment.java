@@ -1,7 +1,9 @@
 package io.loglake.sql;
 
+import com.google.common.base.Suppliers;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
@@ -10,8 +12,12 @@ import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.format.InsertedFileStream;
 import io.loglake.sql.binder.BindEnvironment;
 import io.loglake.sql.binder.BoundQuery;
+import io.loglake.sql.binder.RelationId;
+import io.loglake.sql.binder.SelectPrivileges;
 import io.loglake.sql.binder.SubplanRunner;
 import io.loglake.sql.binder.ViewDefinition;
+import io.loglake.sql.parser.NameResolver;
+import io.loglake.sql.parser.TableReference;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.QueryPlan;
 import java.time.Duration;
@@ -35,10 +41,13 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   private final SqlService service;
   private final SessionParameters parameters;
   private final UserAccount user;
+  private final String searchPath;
   private final int processId;
   private final Transaction transaction;
   private final CommandExecutor commands;
 
+  private final Supplier<Privileges> privileges = Suppliers.memoize(this::readPrivileges);
+  private final Supplier<NameResolver> nameResolver = Suppliers.memoize(this::createSearchPath);
   private final long startTimeMillis = System.currentTimeMillis();
   private volatile @Nullable CatalogSnapshot snapshot;
   private volatile @Nullable CatalogSnapshot latestSnapshot;
@@ -58,14 +67,15 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     this.service = service;
     this.processId = processId;
     this.parameters = parameters;
+    searchPath = parameters.getSearchPath();
     // One quorum read serves both the authorization and the statement's snapshot.
     latestSnapshot =
         identity.equals(UserIdentity.ADMIN) ? null : service.getCatalog().openLatestSnapshot();
     try {
       user =
-          service
-              .getUsers()
-              .readAccount(prefix -> getLatestSnapshot().getProperties(prefix), identity);
+          identity.equals(UserIdentity.ADMIN)
+              ? service.getUsers().getLocalAccount(identity)
+              : UserDirectory.getAccount(CatalogReader.of(getLatestSnapshot()), identity);
     } catch (RuntimeException failure) {
       close();
       throw failure;
@@ -82,9 +92,9 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     return environment;
   }
 
-  List<TableSnapshot> listReadableTables() {
+  private List<TableSnapshot> listReadableTables() {
     return getSnapshot().getTables().stream()
-        .filter(table -> canReadTable(table.getDefinition().tableId()))
+        .filter(table -> getPrivileges().canReadTable(table.getDefinition().tableId()))
         .toList();
   }
 
@@ -95,8 +105,15 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     return tables;
   }
 
-  List<ViewDefinition> listReadableViews() {
-    return listViews().stream().filter(view -> canReadView(view.viewId())).toList();
+  /** Returns the tables on which the user has any privilege. */
+  List<TableSnapshot> listAccessibleTables() {
+    return getSnapshot().getTables().stream()
+        .filter(table -> getPrivileges().canListTable(table.getDefinition()))
+        .toList();
+  }
+
+  List<ViewDefinition> listAccessibleViews() {
+    return listViews().stream().filter(getPrivileges()::canListView).toList();
   }
 
   private List<ViewDefinition> listViews() {
@@ -106,13 +123,17 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   @Override
   public List<String> listRelationNames() {
     return Stream.concat(
-            listReadableTables().stream().map(table -> table.getDefinition().name()),
-            listReadableViews().stream().map(ViewDefinition::name))
+            listAccessibleTables().stream().map(table -> table.getDefinition().name()),
+            listAccessibleViews().stream().map(ViewDefinition::name))
         .toList();
   }
 
   @Override
-  public Optional<Long> findRelationOid(String name) {
+  public Optional<Long> findRelationOid(TableReference reference) {
+    return findName(reference).map(RelationName::toCatalogName).flatMap(this::findOid);
+  }
+
+  private Optional<Long> findOid(String name) {
     return getSnapshot()
         .findTable(name)
         .map(table -> CatalogTables.computeOid(table.getDefinition().tableId()))
@@ -122,7 +143,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   @Override
   public Optional<ViewDefinition> findView(String name) {
     transaction.checkViewRead(name);
-    return ViewDirectory.findView(getLatestSnapshot(), name);
+    return ViewDirectory.findView(CatalogReader.of(getLatestSnapshot()), name);
   }
 
   @Override
@@ -134,13 +155,43 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   }
 
   @Override
-  public boolean canReadTable(long tableId) {
-    return user.canReadTable(tableId);
+  public Privileges getPrivileges() {
+    return privileges.get();
   }
 
   @Override
-  public boolean canReadView(long viewId) {
-    return user.canReadView(viewId);
+  public SelectPrivileges getOwnerPrivileges(ViewDefinition view) {
+    // The view is from this snapshot. A later state may have dropped it, and its owner with it.
+    CatalogReader catalog = CatalogReader.of(getLatestSnapshot());
+    String ownerName = Ownership.getOwnerName(catalog, RelationId.ofView(view.viewId()));
+    return new Privileges(catalog, UserDirectory.getRole(catalog, ownerName));
+  }
+
+  @Override
+  public NameResolver getNameResolver() {
+    return nameResolver.get();
+  }
+
+  @Override
+  public Optional<RelationName> findName(TableReference reference) {
+    return reference.schemaName() instanceof String schemaName
+            && SchemaDirectory.SYSTEM_NAMES.contains(schemaName)
+        ? Optional.empty()
+        : getNameResolver().findName(reference);
+  }
+
+  private Privileges readPrivileges() {
+    TransactionChanges changes = transaction.getChanges();
+    return new Privileges(
+        changes.affectsNameResolution(user)
+            ? CatalogReader.of(changes.previewDefinitions())
+            : CatalogReader.of(getLatestSnapshot()),
+        user);
+  }
+
+  private NameResolver createSearchPath() {
+    return new SearchPath(
+        getPrivileges(), searchPath, name -> getSnapshot().findTable(name).isPresent());
   }
 
   String setParameter(String name, @Nullable String value, boolean isLocal) {

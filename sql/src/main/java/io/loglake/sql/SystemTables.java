@@ -3,6 +3,7 @@ package io.loglake.sql;
 import static io.loglake.sql.SystemSchema.createRow;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
@@ -37,7 +38,6 @@ final class SystemTables {
       Catalog catalog,
       ObjectStore objectStore,
       ClusterSessions sessions,
-      UserDirectory users,
       Supplier<IngestControl> ingest) {
     this.catalog = catalog;
     CatalogTables catalogTables = new CatalogTables(schema);
@@ -47,13 +47,14 @@ final class SystemTables {
         "keywords",
         "word text",
         _ -> StatementParser.listReservedWords().stream().map(word -> createRow(word)));
-    defineClusterTables(objectStore, sessions, users, ingest);
+    defineClusterTables(objectStore, sessions, ingest);
     defineQueryTable("recent_queries", sessions, RECENT_QUERY_COUNT);
-    catalogTables.defineGrantTables(users);
+    PrivilegeTables.defineGrantTables(schema);
     schema.defineTable(
         "cursors",
         "name text",
         environment -> environment.listCursorNames().stream().map(name -> createRow(name)));
+    PrivilegeTables.defineRoleTables(schema);
   }
 
   private void defineContentTables() {
@@ -104,10 +105,8 @@ final class SystemTables {
   }
 
   private void defineClusterTables(
-      ObjectStore objectStore,
-      ClusterSessions sessions,
-      UserDirectory users,
-      Supplier<IngestControl> ingest) {
+      ObjectStore objectStore, ClusterSessions sessions, Supplier<IngestControl> ingest) {
+
     defineQueryTable("queries", sessions, Integer.MAX_VALUE);
     schema.defineTable(
         "nodes",
@@ -131,7 +130,8 @@ final class SystemTables {
         "users",
         "user_name text, role text, query_limit int4, time_limit_ms int8, memory_limit_bytes int8",
         _ ->
-            users.listAccounts().stream()
+            listLocalAccounts().stream()
+                .filter(UserAccount::canLogIn)
                 .map(
                     user ->
                         createRow(
@@ -181,6 +181,12 @@ final class SystemTables {
                         environment.readTableContents(),
                         indexes,
                         Cancellation.CONTEXT.get())));
+  }
+
+  private List<UserAccount> listLocalAccounts() {
+    try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
+      return UserDirectory.listAccounts(CatalogReader.of(snapshot));
+    }
   }
 
   private void defineQueryTable(String name, ClusterSessions sessions, int maxFinishedCount) {
@@ -281,7 +287,10 @@ final class SystemTables {
   /** Keeps the rows about tables that the user may read. Names are reused, and ids are not. */
   private static <T> Stream<T> filterByTable(
       StatementEnvironment environment, List<T> rows, ToLongFunction<T> tableId) {
-    UserAccount reader = environment.getUser();
+    if (!environment.getUser().isRestricted()) {
+      return rows.stream();
+    }
+    Privileges reader = environment.getPrivileges();
     return rows.stream().filter(row -> reader.canReadTable(tableId.applyAsLong(row)));
   }
 

@@ -7,6 +7,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.NameResolver;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +77,7 @@ final class Transaction {
       Runnable cancellationCheck,
       Supplier<RunningQuery> commitQueryFactory) {
     this.commitQueryFactory = commitQueryFactory;
-    changes = new TransactionChanges(service, this::addEntryBytes);
+    changes = new TransactionChanges(service, user, this::addEntryBytes);
     this.service = service;
     caller = new DefinitionExecutor.Caller(user, notices::add, cancellationCheck);
     this.parameters = parameters;
@@ -250,17 +252,24 @@ final class Transaction {
     return isCommitted ? "COMMIT" : "ROLLBACK";
   }
 
-  /** Returns the command tag. */
-  String executeDefinition(Command.Definition definition, UserAccount account) {
-    String tag = DefinitionExecutor.getCommandTag(definition);
+  /** {@code parser} returns the statement called {@code tag}, with its names resolved. */
+  void executeDefinition(String tag, Function<NameResolver, Command> parser) {
     checkWritable(tag);
-    if (parameters.isInTransaction()) {
-      DefinitionExecutor.checkPrivilege(definition, account);
-      changes.addDefinition(definition);
-    } else {
-      service.getDefinitions().executeDefinition(definition, caller);
+    Privileges privileges =
+        Privileges.readPrivileges(CatalogReader.of(changes.previewDefinitions()), caller.user());
+    // DROP TABLE IF EXISTS in a missing schema resolves to no definition.
+    if (parser.apply(new SearchPath(privileges, parameters.getSearchPath()))
+        instanceof Command.Definition parsed) {
+      Command.Definition definition =
+          parsed instanceof Command.CreateView create
+              ? create.withSettings(parameters.getTimeZone(), parameters.getSearchPath())
+              : parsed;
+      if (parameters.isInTransaction()) {
+        changes.addDefinition(definition);
+      } else {
+        service.getDefinitions().executeDefinition(definition, caller);
+      }
     }
-    return tag;
   }
 
   /** Throws unless the statement called {@code tag} may change anything now. */

@@ -23,12 +23,14 @@ import org.jspecify.annotations.Nullable;
 /** Validates, accounts for and commits the {@link PendingChanges} of a session's transactions. */
 final class TransactionChanges {
   private final SqlService service;
+  private final UserIdentity identity;
   private final LongConsumer definitionMemory;
   private final PendingChanges pending = new PendingChanges();
   private volatile @Nullable WriteMemory writeMemory;
 
   /** {@code definitionMemory} reserves bytes, or releases negative ones. */
-  TransactionChanges(SqlService service, LongConsumer definitionMemory) {
+  TransactionChanges(SqlService service, UserIdentity identity, LongConsumer definitionMemory) {
+    this.identity = identity;
     this.service = service;
     this.definitionMemory = definitionMemory;
   }
@@ -39,6 +41,26 @@ final class TransactionChanges {
 
   boolean hasDefinitions() {
     return !pending.getDefinitions().isEmpty();
+  }
+
+  /**
+   * Returns whether the pending DDL can change the relation that a name of {@code user} denotes, or
+   * the privileges on it.
+   */
+  boolean affectsNameResolution(UserAccount user) {
+    return pending.getDefinitions().stream()
+        .anyMatch(
+            definition ->
+                !user.isAdmin()
+                    || switch (definition.command()) {
+                      case Command.CreateSchema _,
+                          Command.DropSchemas _,
+                          Command.CreateTable _,
+                          Command.CreateView _,
+                          Command.RenameTable _ ->
+                          true;
+                      default -> false;
+                    });
   }
 
   boolean redefinesRelation(String name) {
@@ -67,7 +89,7 @@ final class TransactionChanges {
     Transaction.checkEntryCount(pending.getDefinitions(), "DDL statements");
     service
         .getDefinitions()
-        .validateDefinition(pending.getDefinitions(), command)
+        .validateDefinition(pending.getDefinitions(), command, identity)
         .ifPresent(
             definition -> {
               definitionMemory.accept(estimateBytes(definition));
@@ -155,7 +177,7 @@ final class TransactionChanges {
     for (PendingChanges.Entry entry : entries) {
       switch (entry) {
         case PendingChanges.PendingWrite(TableWrite write, _) -> writes.add(write);
-        case PendingDefinition(Command.CreateTable _, _, _) -> {}
+        case PendingDefinition(Command.CreateTable _, _, _, _) -> {}
         case PendingDefinition _ -> throw createReadAfterDdlError();
       }
     }

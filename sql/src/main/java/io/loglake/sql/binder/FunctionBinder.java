@@ -3,6 +3,7 @@ package io.loglake.sql.binder;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.AggregateCatalog;
 import io.loglake.engine.aggregate.FunnelMode;
@@ -15,6 +16,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.sql.parser.SqlException;
+import io.loglake.sql.parser.TableReference;
 import io.loglake.sql.parser.TypeNames;
 import io.loglake.sql.plan.AggregateFunction;
 import io.loglake.sql.plan.DeclaredTypes;
@@ -187,6 +189,10 @@ final class FunctionBinder {
                       .map(environment::getParameter)
                       .orElse(null),
                   DataType.VARCHAR);
+          case "list_search_path/0" ->
+              new Literal(
+                  environment.getNameResolver().listSchemaNames(),
+                  DataType.createArray(DataType.VARCHAR));
           case "pg_backend_pid/0" ->
               new Literal((long) environment.getProcessId(), DataType.INTEGER);
           case "current_snapshot_id/0" ->
@@ -197,8 +203,11 @@ final class FunctionBinder {
                       .map(
                           table ->
                               environment
-                                  .getSnapshot()
-                                  .findTable(table)
+                                  .getNameResolver()
+                                  .findName(new TableReference(null, table))
+                                  .map(RelationName::toCatalogName)
+                                  .flatMap(environment.getSnapshot()::findTable)
+                                  .or(() -> environment.getSnapshot().findTable(table))
                                   .map(_ -> environment.getSnapshot().getSnapshotId())
                                   .orElseThrow(
                                       () ->
@@ -452,7 +461,7 @@ final class FunctionBinder {
                 Predicates.createNot(Predicates.createIsNull(offset)),
                 coercion.createCall(
                     "encode_row",
-                    operands.scope().expandStar(star).stream().map(Field::value).toList()))
+                    operands.scope().expandStar(star).stream().map(Field::useValue).toList()))
             : offset);
   }
 
