@@ -14,7 +14,7 @@ A trial as a data team could not administer 2,000 analysts: grants were per user
 
 ## State
 
-The 363 existing tests of the `sql` module passed before the last rebase. Without a result: `SchemasAndRolesTest`, the new case of `OpenTableTest`, the extended `RestoreScenario`, the other modules, and lint (run `spotless:apply` first).
+The 363 existing tests of the `sql` module passed before the last rebase. `CatalogBrowsingTest` and the `refuses*` cases of `SessionStatementTest` pass. The first runs of the new tests failed; their causes were fixed. Without a passing result: `SchemasAndRolesTest`, the new case of `OpenTableTest`, the extended `RestoreScenario`, the other modules, and lint (run `spotless:apply` first).
 
 ## Remaining
 

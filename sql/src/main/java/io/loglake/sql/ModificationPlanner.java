@@ -366,7 +366,10 @@ final class ModificationPlanner {
   }
 
   private TableDefinition getTable(TableReference reference, Command.WritePrivilege privilege) {
-    String name = environment.getNameResolver().resolveName(reference).toCatalogName();
+    if (reference.schemaName() instanceof String schemaName) {
+      SchemaDirectory.checkNotSystem(schemaName);
+    }
+    String name = environment.findName(reference).orElseThrow(reference::createUndefinedError).toCatalogName();
     DefinitionBatch preview = changes.previewDefinitions();
     if (ViewDirectory.findView(preview, name).isPresent()) {
       throw new LogLakeException(

@@ -41,14 +41,17 @@ final class SchemaDirectory {
         : catalog.findProperty(KEY_PREFIX + name).map(SchemaDirectory::decodeSchema);
   }
 
-  static Schema getSchema(CatalogReader catalog, String name) {
+  static void checkNotSystem(String name) {
     if (SYSTEM_NAMES.contains(name)) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "changing the system schema \"%s\" or its tables is not supported".formatted(name));
     }
-    return findSchema(catalog, name)
-        .orElseThrow(
+    }
+
+static Schema getSchema(CatalogReader catalog, String name) {
+checkNotSystem(name);
+return findSchema(catalog, name).orElseThrow(
             () ->
                 new LogLakeException(
                     ErrorCode.UNDEFINED_SCHEMA, "schema \"%s\" does not exist".formatted(name)));

@@ -86,11 +86,11 @@ public final class ReferencePostgres {
         .formatted(password, ports.getBasePort());
   }
 
-  public Connection connect() throws SQLException {
+  public Connection connect() throws SQLException { return connectUser("postgres", password); }
+
+Connection connectUser(String userName, String userPassword) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:%d/postgres".formatted(ports.getBasePort()),
-        "postgres",
-        password);
+        "jdbc:postgresql://127.0.0.1:%d/postgres".formatted(ports.getBasePort()), userName, userPassword);
   }
 
   private void runProgram(String name, String... arguments) {

@@ -296,7 +296,7 @@ final class SchemasAndRolesTest {
     assertThat(StatementResult.executeStatement(sessionsByUser.get("admin").postgres(), sql).errorMessage()).isEmpty();
     return new PostgresComparison(
         connectUser(TestCluster.getShared().getSqlUrl(), name),
-        connectUser(ReferencePostgres.getShared().getSqlUrl(), name));
+        ReferencePostgres.getShared().connectUser(name, "secret"));
   }
 
   private static Connection connectUser(String adminUrl, String name) throws SQLException {
