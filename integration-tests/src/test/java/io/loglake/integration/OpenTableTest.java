@@ -176,8 +176,10 @@ class OpenTableTest {
   @Test
   void enforcesSchemasRolesAndColumnGrantsOnEveryRoute() throws SQLException {
     cluster.execute("CREATE SCHEMA crm");
-    cluster.execute("CREATE TABLE loglake.crm.people (id BIGINT, email VARCHAR) WITH (kafka_partitions = '1')");
-    cluster.produce("crm.people", List.of("private payload", "{\"id\": 1, \"email\": \"private\"}"));
+    cluster.execute(
+        "CREATE TABLE loglake.crm.people (id BIGINT, email VARCHAR) WITH (kafka_partitions = '1')");
+    cluster.produce(
+        "crm.people", List.of("private payload", "{\"id\": 1, \"email\": \"private\"}"));
     cluster.waitForRowCount("loglake.crm.people", 1);
     runScript(
         """

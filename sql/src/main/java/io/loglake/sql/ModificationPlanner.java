@@ -369,7 +369,11 @@ final class ModificationPlanner {
     if (reference.schemaName() instanceof String schemaName) {
       SchemaDirectory.checkNotSystem(schemaName);
     }
-    String name = environment.findName(reference).orElseThrow(reference::createUndefinedError).toCatalogName();
+    String name =
+        environment
+            .findName(reference)
+            .orElseThrow(reference::createUndefinedError)
+            .toCatalogName();
     DefinitionBatch preview = changes.previewDefinitions();
     if (ViewDirectory.findView(preview, name).isPresent()) {
       throw new LogLakeException(

@@ -47,11 +47,12 @@ final class SchemaDirectory {
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "changing the system schema \"%s\" or its tables is not supported".formatted(name));
     }
-    }
+  }
 
-static Schema getSchema(CatalogReader catalog, String name) {
-checkNotSystem(name);
-return findSchema(catalog, name).orElseThrow(
+  static Schema getSchema(CatalogReader catalog, String name) {
+    checkNotSystem(name);
+    return findSchema(catalog, name)
+        .orElseThrow(
             () ->
                 new LogLakeException(
                     ErrorCode.UNDEFINED_SCHEMA, "schema \"%s\" does not exist".formatted(name)));

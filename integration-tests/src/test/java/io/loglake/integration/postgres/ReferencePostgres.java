@@ -86,11 +86,15 @@ public final class ReferencePostgres {
         .formatted(password, ports.getBasePort());
   }
 
-  public Connection connect() throws SQLException { return connectUser("postgres", password); }
+  public Connection connect() throws SQLException {
+    return connectUser("postgres", password);
+  }
 
-Connection connectUser(String userName, String userPassword) throws SQLException {
+  Connection connectUser(String userName, String userPassword) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:%d/postgres".formatted(ports.getBasePort()), userName, userPassword);
+        "jdbc:postgresql://127.0.0.1:%d/postgres".formatted(ports.getBasePort()),
+        userName,
+        userPassword);
   }
 
   private void runProgram(String name, String... arguments) {

@@ -293,7 +293,10 @@ final class SchemasAndRolesTest {
   private PostgresComparison createUser(String name) throws SQLException {
     String sql = "CREATE USER %s PASSWORD 'secret'".formatted(name);
     TestCluster.getShared().execute(sql + " ROLE restricted");
-    assertThat(StatementResult.executeStatement(sessionsByUser.get("admin").postgres(), sql).errorMessage()).isEmpty();
+    assertThat(
+            StatementResult.executeStatement(sessionsByUser.get("admin").postgres(), sql)
+                .errorMessage())
+        .isEmpty();
     return new PostgresComparison(
         connectUser(TestCluster.getShared().getSqlUrl(), name),
         ReferencePostgres.getShared().connectUser(name, "secret"));

@@ -89,7 +89,8 @@ final class SessionStatementTest {
 
   @Test
   void refusesUnsupportedStartupParameter() {
-    assertThatThrownBy(() -> SqlConnections.connect(cluster.getSqlUrl() + "?options=-c%20bytea_output=escape"))
+    assertThatThrownBy(
+            () -> SqlConnections.connect(cluster.getSqlUrl() + "?options=-c%20bytea_output=escape"))
         .hasMessageContaining("bytea_output");
   }
 
