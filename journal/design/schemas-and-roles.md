@@ -14,13 +14,20 @@ A trial as a data team could not administer 2,000 analysts: grants were per user
 
 ## State
 
-The 363 existing tests of the `sql` module passed before the last rebase. `CatalogBrowsingTest` and the `refuses*` cases of `SessionStatementTest` pass. The first runs of the new tests failed; their causes were fixed. Without a passing result: `SchemasAndRolesTest`, the new case of `OpenTableTest`, the extended `RestoreScenario`, the other modules, and lint (run `spotless:apply` first).
+Not merged. A tester who did not write it checked 087c5a29, once each, on a busy machine:
+
+- Lint passes in all modules.
+- The upgrade check from e72d234 passes after a clean stop and after a kill, with one catalog node and one blob node.
+- Of 835 tests in 18 integration classes, 829 pass, 5 are skipped and 1 fails. `SchemasAndRolesTest`, `OpenTableTest` and `CatalogRestoreTest` pass. `ConsoleTest.aNewStatementReplacesTheRunningOne` fails, and was not repeated with or without this change.
+- Not run: the full unit tests of `sql`, `catalog`, `server` and `iceberg`, and the other integration classes. The tester's own check of grants failed in its setup, so only the author's tests show enforcement.
+
+The 363 existing tests of the `sql` module passed before the author's last rebase.
 
 ## Remaining
 
 - No timing. Measure the cost per statement, and `pg_class` and `has_table_privilege` with 2,000 users: they list every account. DDL makes one more quorum read, and a query after uncommitted DDL replays it.
 - No test yet: `DefaultTopics`, dotted names, the barrier between nested views, `TABLESAMPLE` with column grants, a `REVOKE` or `DROP SCHEMA` beside an open transaction, the login of a role, `loglake import` into a schema, and views of format 1.
-- Not run: the upgrade from a stored catalog or backup of e72d234, and the console, whose table preview now uses `sql_name` of `/v1/tables`.
+- The imports of `StatusEndpoint` conflict in a rebase. The funnel builder must use `sql_name` of `/v1/tables`.
 - An administrator's table in `public` can still share its default topic with another table, as documented for a rename.
 - Reads of `pg_catalog` after uncommitted DDL are still refused.
 - `SessionStatementTest.refusesUnsupportedStartupParameter` used `search_path`, which is now valid, and uses `bytea_output`.
