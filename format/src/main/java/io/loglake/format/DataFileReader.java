@@ -28,6 +28,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.Type;
 
 /**
  * Reads one data file. Opening reads only the footer; index segments and dictionaries are read on
@@ -38,6 +39,7 @@ public final class DataFileReader {
   private final ObjectStore store;
   private final DataFile file;
   private final FileDirectory directory;
+  private final List<Type> storedTypes;
   private final FileDecoder decoder;
   private final RangeCache<IndexSegment> segments;
   private final RangeCache<BytesVector> dictionaries;
@@ -45,10 +47,12 @@ public final class DataFileReader {
       new ConcurrentHashMap<>();
   private final AtomicLong sizeBytes = new AtomicLong();
 
-  private DataFileReader(ObjectStore store, DataFile file, FileDirectory directory) {
+  private DataFileReader(ObjectStore store, DataFile file, byte[] tail, PageCodec codec) {
     this.store = store;
     this.file = file;
+    FileDirectory directory = FileDirectory.read(file.path(), tail, codec);
     this.directory = directory;
+    storedTypes = StoredTypes.readTypes(tail, directory.chunks());
     decoder = new FileDecoder(file.path());
     sizeBytes.set(512 + 48L * directory.chunks().size() + 160L * directory.segments().size());
     segments = new RangeCache<>(id -> directory.segments().get(id).location(), this::decodeSegment);
@@ -61,12 +65,9 @@ public final class DataFileReader {
         .readRanges(file.path(), List.of(locateTail(file)), priority)
         .thenApply(
             parts ->
-                new DataFileReader(
-                    store,
-                    file,
-                    PageCodec.decode(
-                        file.path(),
-                        codec -> FileDirectory.read(file.path(), parts.getFirst(), codec))));
+                PageCodec.decode(
+                    file.path(),
+                    codec -> new DataFileReader(store, file, parts.getFirst(), codec)));
   }
 
   FileDirectory getDirectory() {
@@ -349,6 +350,7 @@ public final class DataFileReader {
                           chunksByFieldId.put(
                               chunk.fieldId(),
                               new FetchedChunk(
+                                  storedTypes.get(id),
                                   chunk.maxDefinitionLevel(),
                                   selection.locatePages(
                                       id,

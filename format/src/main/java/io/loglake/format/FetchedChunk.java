@@ -16,10 +16,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
-/** The fetched pages of one leaf column, and their decoding. */
-record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVector dictionary) {
+/**
+ * The fetched pages of one leaf column, and their decoding.
+ *
+ * @param storedType the type in the file, which is narrower than that of a column widened since
+ */
+record FetchedChunk(
+    Type storedType, int maxDefinitionLevel, List<Page> pages, @Nullable BytesVector dictionary) {
 
   /** A compressed page, of which {@code rows} are selected. */
   record Page(byte[] bytes, int offset, int length, int tag, int rowCount, List<RowRange> rows) {
@@ -51,7 +57,7 @@ record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVec
   }
 
   FetchedChunk selectPage(int index) {
-    return new FetchedChunk(maxDefinitionLevel, List.of(pages.get(index)), dictionary);
+    return new FetchedChunk(storedType, maxDefinitionLevel, List.of(pages.get(index)), dictionary);
   }
 
   /** Selects all rows of the first page. */
@@ -59,6 +65,7 @@ record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVec
     Page page = pages.getFirst();
     List<RowRange> rows = List.of(new RowRange(0, page.rowCount));
     return new FetchedChunk(
+        storedType,
         maxDefinitionLevel,
         List.of(new Page(page.bytes, page.offset, page.length, page.tag, page.rowCount, rows)),
         dictionary);
@@ -66,7 +73,8 @@ record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVec
 
   /** Decodes a fixed-width column; a double is its bits. */
   LongVector decodeNumbers(
-      int valueBytes, int rowCount, @Nullable ColumnVector unused, PageCodec codec) {
+      DataType type, int rowCount, @Nullable ColumnVector unused, PageCodec codec) {
+    int valueBytes = NumberCodec.getStoredValueBytes(type, storedType);
     long[] values = reuseLongs(unused, rowCount);
     boolean[] nulls = null;
     int position = 0;
@@ -197,7 +205,12 @@ record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVec
     }
     long[] values = reuseLongs(unusedValues, page.rowCount);
     NumberCodec.decode(
-        page.getEncoding(), body, NumberCodec.getValueBytes(type), values, 0, valueCount);
+        page.getEncoding(),
+        body,
+        NumberCodec.getStoredValueBytes(type, storedType),
+        values,
+        0,
+        valueCount);
     return new DensePage(new LongVector(values, null, valueCount), rows, page.rowCount);
   }
 
