@@ -117,12 +117,10 @@ public final class TableDefinitions {
 
   public static TableDefinition alterColumnType(TableDefinition table, String name, DataType type) {
     Column column = getColumn(table, name);
-    if (column.isHidden()
-        || column.type().kind() != TypeKind.TIMESTAMP
-        || type.kind() != TypeKind.TIMESTAMP) {
+    if (column.isHidden() || !keepsStoredValues(column.type(), type)) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
-          "Only a declared column can change its type, between TIMESTAMP and TIMESTAMPTZ: column=%s, type=%s, newType=%s"
+          "Only a declared column can change its type: from INTEGER to BIGINT, to more DECIMAL precision (up to 18) at the same scale, or between TIMESTAMP and TIMESTAMPTZ: column=%s, type=%s, newType=%s"
               .formatted(name, column.type(), type));
     }
     return replaceColumn(
@@ -132,10 +130,23 @@ public final class TableDefinitions {
             name,
             type,
             column.nullable(),
-            column.isSmallint(),
+            false,
             column.path(),
             column.formerNames(),
             false));
+  }
+
+  private static boolean keepsStoredValues(DataType oldType, DataType newType) {
+    return switch (oldType.kind()) {
+      case INTEGER, BIGINT -> newType.equals(DataType.BIGINT);
+      case DECIMAL ->
+          newType.kind() == TypeKind.DECIMAL
+              && newType.scale() == oldType.scale()
+              && newType.precision() >= oldType.precision()
+              && newType.precision() <= DataType.MAX_DECIMAL_PRECISION;
+      case TIMESTAMP -> newType.kind() == TypeKind.TIMESTAMP;
+      default -> false;
+    };
   }
 
   /** The default topic is named after the table, so it becomes an explicit option. */
@@ -268,7 +279,10 @@ public final class TableDefinitions {
   public static TableDefinition setOptions(TableDefinition table, Map<String, String> changes) {
     Map<String, String> options = new TreeMap<>(table.options());
     options.putAll(changes);
-    TableOptions.parse(table.name(), options);
+    if (TableOptions.parse(table.name(), options).format() != TableOptions.parse(table).format()) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED, "Table option format cannot change after CREATE TABLE");
+    }
     if (changes.get(TableOptions.KAFKA_START) instanceof String start
         && !start.equalsIgnoreCase("earliest")) {
       throw new LogLakeException(

@@ -9,6 +9,7 @@ import com.google.common.primitives.Ints;
 import io.loglake.core.Json;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.ingest.json.JsonNumbers;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -70,11 +71,11 @@ final class ScalarJson {
       case TIME -> formatTime(leaf.getInstant(slot));
       case TIMESTAMP, INT96 -> leaf.getInstant(slot).toString();
       case FLOAT, DOUBLE ->
-          formatFloat(
+          JsonNumbers.formatFloat(
               ((DoubleVector) leaf.values()).values()[slot],
               leaf.type().kind() == ScalarType.Kind.FLOAT);
       case FLOAT16 ->
-          formatFloat(
+          JsonNumbers.formatFloat(
               Float.float16ToFloat(leaf.getBytes(slot).order(ByteOrder.LITTLE_ENDIAN).getShort()),
               false);
       case UUID -> {
@@ -97,14 +98,6 @@ final class ScalarJson {
   private static String formatTime(Instant time) {
     return String.format(Locale.ROOT, "%02d", Math.floorDiv(time.getEpochSecond(), 3600))
         + DateTimeFormatter.ISO_LOCAL_TIME.format(time.atOffset(ZoneOffset.UTC)).substring(2);
-  }
-
-  /** The shortest decimal of a large integer is another integer, so that is written exactly. */
-  private static String formatFloat(double value, boolean isSinglePrecision) {
-    if (Math.abs(value) >= 1e7 && Math.abs(value) < 1e19 && value == Math.rint(value)) {
-      return new BigDecimal(value).toPlainString();
-    }
-    return isSinglePrecision ? Float.toString((float) value) : Double.toString(value);
   }
 
   private static BigDecimal readDecimal(LeafValues leaf, int slot) throws IOException {

@@ -130,6 +130,14 @@ final class FieldNames {
     return field;
   }
 
+  @Nullable ColumnBuffer findColumn(String name) {
+    return columnMatcher.findColumn(name);
+  }
+
+  @Nullable PathTree findPaths(String name) {
+    return pathsByFieldName.get(name);
+  }
+
   private void clearCache() {
     Arrays.fill(cache, null);
     cachedCount = 0;
@@ -139,11 +147,11 @@ final class FieldNames {
 
   private Field createField(JsonScanner scanner, int start, int end) {
     String name = scanner.getString();
-    ColumnBuffer column = columnMatcher.findColumn(name);
+    ColumnBuffer column = findColumn(name);
     return new Field(
         Arrays.copyOfRange(scanner.bytes, start, end),
         column,
         column != null && column.column.name().equals(name),
-        pathsByFieldName.get(name));
+        findPaths(name));
   }
 }

@@ -13,8 +13,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts JSON records to column batches of a table, and the records that cannot become a row to
- * batches of {@link TableSchema#REJECTED_RECORDS}. Not thread-safe.
+ * Converts JSON records, or those of a {@link RecordDecoder}, to column batches of a table, and the
+ * records that cannot become a row to batches of {@link TableSchema#REJECTED_RECORDS}. Not
+ * thread-safe.
  */
 public final class RecordConverter {
   public static final int MAX_RECORD_BYTES = 1 << 20;
@@ -39,6 +40,7 @@ public final class RecordConverter {
   private final List<List<@Nullable Object>> rejectedRows = new ArrayList<>();
   private final FieldOrder fieldOrder = new FieldOrder();
   private final List<FieldNames.Field> recordFields = new ArrayList<>();
+  private final @Nullable RowSink rowSink;
   private final RecordGroup group;
   private final long[] groupPartitions = new long[RecordGroup.MAX_RECORD_COUNT];
   private final long[] groupOffsets = new long[RecordGroup.MAX_RECORD_COUNT];
@@ -64,14 +66,27 @@ public final class RecordConverter {
   }
 
   public RecordConverter(TableDefinition table) {
-    this(table.schema(), EpochUnit.getTableUnit(table), TableOptions.parse(table).roundsDecimals());
+    this(table, null);
+  }
+
+  /** Without a {@code decoder}, records are JSON whatever the table's format. */
+  public RecordConverter(TableDefinition table, @Nullable RecordDecoder decoder) {
+    this(
+        table.schema(),
+        EpochUnit.getTableUnit(table),
+        TableOptions.parse(table).roundsDecimals(),
+        decoder);
   }
 
   public RecordConverter(TableSchema schema, EpochUnit epochUnit) {
-    this(schema, epochUnit, false);
+    this(schema, epochUnit, false, null);
   }
 
-  private RecordConverter(TableSchema schema, EpochUnit epochUnit, boolean roundsDecimals) {
+  private RecordConverter(
+      TableSchema schema,
+      EpochUnit epochUnit,
+      boolean roundsDecimals,
+      @Nullable RecordDecoder decoder) {
     rowCapacity =
         Math.clamp(MAX_BATCH_VALUES / schema.columns().size(), 1, ColumnBuffer.MAX_ROW_CAPACITY);
     columns =
@@ -94,6 +109,14 @@ public final class RecordConverter {
             .collect(Collectors.joining(", ", "No field matches a column, such as ", ""));
     group = new RecordGroup(epochUnit);
     valueReader = new ValueReader(scanner, epochUnit);
+    rowSink =
+        decoder == null
+            ? null
+            : new RowSink(
+                decoder,
+                new SinkContext(scanner, valueReader, epochUnit),
+                fieldNames,
+                unmatchedRecordReason);
   }
 
   /** Returns whether {@link #takeBatches} must be called before the next record is added. */
@@ -111,6 +134,10 @@ public final class RecordConverter {
       long offset,
       long arrivalMillis) {
     inputBytes += length;
+    if (rowSink != null) {
+      convertRecord(bytes, start, length, partition, offset, arrivalMillis);
+      return;
+    }
     if (!group.hasCapacity(length)) {
       convertGroup();
     }
@@ -230,8 +257,12 @@ public final class RecordConverter {
       if (length > MAX_RECORD_BYTES) {
         throw new InvalidRecordException("Record is over 1 MiB: " + length + " bytes");
       }
-      scanner.loadText(bytes, start, length);
-      parseRecord(length);
+      if (rowSink != null) {
+        inputBytes += rowSink.readRecord(bytes, start, length, rowCount);
+      } else {
+        scanner.loadText(bytes, start, length);
+        parseRecord(length);
+      }
       checkValues();
       if (forcedRejectionReason != null) {
         throw new InvalidRecordException(forcedRejectionReason);
