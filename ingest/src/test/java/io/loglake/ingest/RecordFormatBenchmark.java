@@ -178,12 +178,12 @@ final class RecordFormatBenchmark {
   private static byte[] encodeAvro(List<Object> row) throws IOException {
     GenericData.Record record = new GenericData.Record(AVRO_SCHEMA);
     for (int index = 0; index < row.size(); index++) {
-      record.put(
-          index,
-          COLUMNS.get(index).type().kind() == TypeKind.DECIMAL
-                  && row.get(index) instanceof Long unscaled
-              ? ByteBuffer.wrap(BigInteger.valueOf(unscaled).toByteArray())
-              : row.get(index));
+      TypeKind kind = COLUMNS.get(index).type().kind();
+record.put(index, switch (row.get(index)) {
+case Long number when kind == TypeKind.DECIMAL -> ByteBuffer.wrap(BigInteger.valueOf(number).toByteArray());
+case Long number when kind == TypeKind.INTEGER -> number.intValue();
+case null, default -> row.get(index);
+});
     }
     return AvroRecords.encodeDatum(1, AVRO_SCHEMA, record);
   }

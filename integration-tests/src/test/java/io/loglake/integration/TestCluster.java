@@ -1,5 +1,6 @@
 package io.loglake.integration;
 
+import org.apache.kafka.common.serialization.Serializer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -184,6 +185,10 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public KafkaProducer<String, String> createProducer(Map<String, Object> extraProperties) {
+    return createProducer(extraProperties, new StringSerializer());
+  }
+
+  public <T> KafkaProducer<String, T> createProducer(Map<String, Object> extraProperties, Serializer<T> valueSerializer) {
     try (ClusterConnection connection = connectAsTool()) {
       Map<String, Object> properties = new HashMap<>();
       new SourceTopics(connection.getSettings(), connection.getCatalog())
@@ -191,7 +196,7 @@ public final class TestCluster implements AutoCloseable {
           .forEach((key, value) -> properties.put(key.toString(), value));
       properties.put(ProducerConfig.BATCH_SIZE_CONFIG, 256 * 1024);
       properties.putAll(extraProperties);
-      return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+      return new KafkaProducer<>(properties, new StringSerializer(), valueSerializer);
     }
   }
 
