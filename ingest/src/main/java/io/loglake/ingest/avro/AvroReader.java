@@ -1,5 +1,6 @@
 package io.loglake.ingest.avro;
 
+import io.loglake.ingest.json.ByteCursor;
 import io.loglake.ingest.json.ContainerSink;
 import io.loglake.ingest.json.PaddedText;
 import io.loglake.ingest.json.RecordDecoder;
@@ -20,9 +21,8 @@ public final class AvroReader implements RecordDecoder {
   private static final long SECONDS_PER_DAY = 86_400;
 
   private final AvroType rootType;
+  private final ByteCursor input = new ByteCursor();
   private byte[] bytes = {};
-  private int end;
-  private BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(bytes, null);
   private RecordLimits limits = new RecordLimits();
 
   public AvroReader(AvroType rootType) {
@@ -33,12 +33,11 @@ public final class AvroReader implements RecordDecoder {
   public void decodeRecord(byte[] bytes, int start, int end, ValueSink row, RecordLimits limits)
       throws IOException {
     this.bytes = bytes;
-    this.end = end;
     this.limits = limits;
-    decoder = DecoderFactory.get().binaryDecoder(bytes, start, end - start, decoder);
+    input.reset(bytes, start, end);
     readValue(rootType, row, 1);
-    if (getPosition() != end) {
-      throw new IOException("%d bytes follow the value".formatted(end - getPosition()));
+    if (input.getPosition() != end) {
+      throw new IOException("%d bytes follow the value".formatted(end - input.getPosition()));
     }
   }
 
@@ -49,10 +48,10 @@ public final class AvroReader implements RecordDecoder {
             ? declaredType.children[readIndex(declaredType.children.length)]
             : declaredType;
     if (type.kind == AvroType.Kind.STRING) {
-      int length = decoder.readInt();
+      int length = readInt();
       sink.acceptText(bytes, skipText(length), length);
     } else if (type.kind == AvroType.Kind.LONG || type.kind == AvroType.Kind.INT) {
-      sink.acceptLong(decoder.readLong());
+      sink.acceptLong(readLong());
     } else if (type.kind == AvroType.Kind.NULL) {
       sink.acceptNull();
     } else {
@@ -65,28 +64,28 @@ public final class AvroReader implements RecordDecoder {
       case RECORD -> readRecord(type, sink, depth);
       case ARRAY -> readCollection(type, sink.startArray(), depth);
       case MAP -> readCollection(type, sink.startMap(), depth);
-      case BOOLEAN -> sink.acceptBoolean(checkIndex(bytes[skipBytes(1)], 2) == 1);
-      case FLOAT -> sink.acceptDouble(decoder.readFloat(), true);
-      case DOUBLE -> sink.acceptDouble(decoder.readDouble(), false);
+      case BOOLEAN -> sink.acceptBoolean(checkIndex(bytes[input.skipBytes(1)], 2) == 1);
+      case FLOAT -> sink.acceptDouble(Float.intBitsToFloat(input.readFixed32()), true);
+      case DOUBLE -> sink.acceptDouble(Double.longBitsToDouble(input.readFixed64()), false);
       case ENUM -> sink.acceptText(type.symbols[readIndex(type.symbols.length)]);
-      case DATE -> sink.acceptDate(decoder.readInt());
+      case DATE -> sink.acceptDate(readInt());
       case TIME -> sink.acceptText(new PaddedText(readTime(type.unitsPerSecond)));
       case TIMESTAMP -> {
-        long units = decoder.readLong();
+        long units = readLong();
         long seconds = Math.floorDiv(units, type.unitsPerSecond);
         int fraction = (int) (units - seconds * type.unitsPerSecond);
         sink.acceptTimestamp(seconds, fraction * (NANOS_PER_SECOND / type.unitsPerSecond));
       }
       case BINARY -> {
         int length = readLength(type);
-        sink.acceptBinary(bytes, skipBytes(length), length);
+        sink.acceptBinary(bytes, input.skipBytes(length), length);
       }
       case DECIMAL -> {
         int length = readLength(type);
-        sink.acceptDecimal(bytes, skipBytes(length), length, type.decimalScale);
+        sink.acceptDecimal(bytes, input.skipBytes(length), length, type.decimalScale);
       }
       case UUID -> {
-        ByteBuffer value = ByteBuffer.wrap(bytes, skipBytes(type.fixedLength), type.fixedLength);
+        ByteBuffer value = ByteBuffer.wrap(bytes, input.skipBytes(type.fixedLength), type.fixedLength);
         sink.acceptText(new PaddedText(new UUID(value.getLong(), value.getLong()).toString()));
       }
       default -> throw new IllegalStateException("Unexpected type: kind=" + type.kind);
@@ -109,7 +108,7 @@ public final class AvroReader implements RecordDecoder {
       for (long endIndex = index + count; index < endIndex; index++) {
         ValueSink member;
         if (type.kind == AvroType.Kind.MAP) {
-          int length = decoder.readInt();
+          int length = readInt();
           member = members.selectKey(bytes, skipText(length), length);
         } else {
           member = members.selectIndex(index);
@@ -121,10 +120,10 @@ public final class AvroReader implements RecordDecoder {
   }
 
   private long readBlockCount(int depth) throws IOException {
-    long count = decoder.readLong();
+    long count = readLong();
     if (count < 0) {
       // A negated count is followed by the block's length in bytes.
-      decoder.readLong();
+      readLong();
       count = -count;
     }
     limits.addValues(count, depth);
@@ -132,7 +131,7 @@ public final class AvroReader implements RecordDecoder {
   }
 
   private String readTime(int unitsPerSecond) throws IOException {
-    long units = decoder.readLong();
+    long units = readLong();
     if (units < 0 || units >= SECONDS_PER_DAY * unitsPerSecond) {
       throw new IOException("a time of day is out of range: value=" + units);
     }
@@ -141,11 +140,11 @@ public final class AvroReader implements RecordDecoder {
   }
 
   private int readLength(AvroType type) throws IOException {
-    return type.fixedLength < 0 ? decoder.readInt() : type.fixedLength;
+    return type.fixedLength < 0 ? readInt() : type.fixedLength;
   }
 
   private int readIndex(int count) throws IOException {
-    return checkIndex(decoder.readInt(), count);
+    return checkIndex(readInt(), count);
   }
 
   private static int checkIndex(int index, int count) throws IOException {
@@ -157,22 +156,24 @@ public final class AvroReader implements RecordDecoder {
   }
 
   private int skipText(int length) throws IOException {
-    int start = skipBytes(length);
+    int start = input.skipBytes(length);
     PaddedText.validateUtf8(bytes, start, length);
     return start;
   }
 
-  /** Returns the position of the first skipped byte. */
-  private int skipBytes(int length) throws IOException {
-    int start = getPosition();
-    if (length < 0 || length > end - start) {
-      throw new EOFException();
-    }
-    decoder.skipFixed(length);
-    return start;
+  private long readLong() throws IOException {
+    return decodeZigZag(input.readVarint());
   }
 
-  private int getPosition() throws IOException {
-    return end - decoder.inputStream().available();
+  private int readInt() throws IOException {
+    long value = decodeZigZag(input.readShortVarint());
+    if (value != (int) value) {
+      throw new IOException("an int has over 32 bits");
+    }
+    return (int) value;
+  }
+
+  private static long decodeZigZag(long value) {
+    return (value >>> 1) ^ -(value & 1);
   }
 }

@@ -1,5 +1,6 @@
 package io.loglake.ingest.protobuf;
 
+import io.loglake.ingest.json.ByteCursor;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 final class FieldSlots {
   private static final int RETAINED_CAPACITY = 1024;
 
+  private final ByteCursor input = new ByteCursor();
   private long[] values = new long[RETAINED_CAPACITY];
   private boolean[] isSet = new boolean[RETAINED_CAPACITY];
   private int slotCount;
@@ -35,24 +37,23 @@ final class FieldSlots {
     return (int) (range >>> Integer.SIZE);
   }
 
+  static int getEnd(long range) {
+    return getStart(range) + getLength(range);
+  }
+
   static int getLength(long range) {
     return (int) range;
   }
 
-  /** Reads one value from {@code input}, whose first byte is at {@code inputStart}. */
-  static long readValue(CodedInputStream input, int inputStart, int wireType) throws IOException {
+  static long readValue(ByteCursor input, int wireType) throws IOException {
     if (wireType == WireFormat.WIRETYPE_VARINT) {
-      return input.readRawVarint64();
+      return input.readVarint();
     }
     if (wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
-      int length = input.readRawVarint32();
-      int start = inputStart + input.getTotalBytesRead();
-      input.skipRawBytes(length);
-      return createRange(start, length);
+      long length = input.readShortVarint();
+      return createRange(input.skipBytes(length), (int) length);
     }
-    return wireType == WireFormat.WIRETYPE_FIXED64
-        ? input.readRawLittleEndian64()
-        : input.readRawLittleEndian32();
+    return wireType == WireFormat.WIRETYPE_FIXED64 ? input.readFixed64() : input.readFixed32();
   }
 
   /** Empties the stack, and frees the memory that a large record needed. */
@@ -107,14 +108,14 @@ final class FieldSlots {
 
   /** Merges the encoded message in {@code range} into {@code frame}. */
   void scanFields(MessageType type, int frame, byte[] bytes, long range) throws IOException {
-    int start = getStart(range);
-    CodedInputStream input = CodedInputStream.newInstance(bytes, start, getLength(range));
-    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+    int end = getEnd(range);
+    input.reset(bytes, getStart(range), end);
+    while (input.hasRemaining()) {
+      int tagStart = input.getPosition();
+      int tag = (int) input.readShortVarint();
       int index = type.findField(WireFormat.getTagFieldNumber(tag));
       if (index < 0) {
-        if (!input.skipField(tag)) {
-          throw new IOException("an end-group tag has no start");
-        }
+        skipUnknownField(bytes, tagStart, end);
         continue;
       }
       MessageField field = type.fields[index];
@@ -123,8 +124,8 @@ final class FieldSlots {
       if (wireType != field.wireType && !(field.isRepeated && isDelimited)) {
         throw createWireTypeError(field, wireType);
       }
-      int valueOffset = input.getTotalBytesRead();
-      long value = readValue(input, start, wireType);
+      int valueStart = input.getPosition();
+      long value = readValue(input, wireType);
       int slot = frame + index;
       if (field.oneofIndex >= 0) {
         selectOneofMember(frame + type.fields.length + field.oneofIndex, slot);
@@ -136,11 +137,19 @@ final class FieldSlots {
                 getValue(slot),
                 isDelimited
                     ? value
-                    : createRange(start + valueOffset, input.getTotalBytesRead() - valueOffset));
+                    : createRange(valueStart, input.getPosition() - valueStart));
       }
       values[slot] = value;
       isSet[slot] = true;
     }
+  }
+
+  private void skipUnknownField(byte[] bytes, int tagStart, int end) throws IOException {
+    CodedInputStream stream = CodedInputStream.newInstance(bytes, tagStart, end - tagStart);
+    if (!stream.skipField(stream.readTag())) {
+      throw new IOException("an end-group tag has no start");
+    }
+    input.reset(bytes, tagStart + stream.getTotalBytesRead(), end);
   }
 
   private static IOException createWireTypeError(MessageField field, int wireType) {

@@ -50,7 +50,7 @@ final class MessageType {
 
   /** Returns the index in {@link #fields}, which is negative for an unknown {@code number}. */
   int findField(int number) {
-    return number <= numbers.length && numbers[number - 1] == number
+    return number > 0 && number <= numbers.length && numbers[number - 1] == number
         ? number - 1
         : Arrays.binarySearch(numbers, number);
   }

@@ -1,5 +1,6 @@
 package io.loglake.ingest.protobuf;
 
+import io.loglake.ingest.json.ByteCursor;
 import static io.loglake.ingest.protobuf.FieldSlots.getFirstOccurrence;
 import static io.loglake.ingest.protobuf.FieldSlots.getLength;
 import static io.loglake.ingest.protobuf.FieldSlots.getStart;
@@ -26,6 +27,7 @@ public final class ProtobufReader implements RecordDecoder {
 
   private final ProtobufSchema schema;
   private final FieldSlots slots = new FieldSlots();
+  private final ByteCursor input = new ByteCursor();
   private byte[] bytes = {};
   private RecordLimits limits = new RecordLimits();
 
@@ -38,9 +40,9 @@ public final class ProtobufReader implements RecordDecoder {
       throws IOException {
     this.bytes = bytes;
     this.limits = limits;
-    CodedInputStream input = CodedInputStream.newInstance(bytes, start, end - start);
-    MessageType type = readMessageIndexes(input);
-    int messageStart = start + input.getTotalBytesRead();
+    input.reset(bytes, start, end);
+    MessageType type = readMessageIndexes();
+    int messageStart = input.getPosition();
     try {
       readMessage(type, FieldSlots.createRange(messageStart, end - messageStart), row, 1);
     } finally {
@@ -49,16 +51,20 @@ public final class ProtobufReader implements RecordDecoder {
   }
 
   /** An empty list of indexes selects the first message. */
-  private MessageType readMessageIndexes(CodedInputStream input) throws IOException {
-    int count = input.readSInt32();
+  private MessageType readMessageIndexes() throws IOException {
+    int count = readIndex();
     if (count < 0) {
       throw new IOException("invalid message indexes: count=" + count);
     }
-    MessageType type = selectType(schema.types, count == 0 ? 0 : input.readSInt32());
+    MessageType type = selectType(schema.types, count == 0 ? 0 : readIndex());
     for (int level = 1; level < count; level++) {
-      type = selectType(type.nestedTypes, input.readSInt32());
+      type = selectType(type.nestedTypes, readIndex());
     }
     return type;
+  }
+
+  private int readIndex() throws IOException {
+    return CodedInputStream.decodeZigZag32((int) input.readShortVarint());
   }
 
   private static MessageType selectType(List<MessageType> types, int index) throws IOException {
@@ -206,10 +212,9 @@ public final class ProtobufReader implements RecordDecoder {
       } else if (field.wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
         emitScalar(field, range, elements.selectIndex(count++));
       } else {
-        CodedInputStream input =
-            CodedInputStream.newInstance(bytes, getStart(range), getLength(range));
-        while (!input.isAtEnd()) {
-          long value = FieldSlots.readValue(input, getStart(range), field.wireType);
+input.reset(bytes, getStart(range), FieldSlots.getEnd(range));
+        while (input.hasRemaining()) {
+          long value = FieldSlots.readValue(input, field.wireType);
           emitScalar(field, value, elements.selectIndex(count++));
         }
       }
