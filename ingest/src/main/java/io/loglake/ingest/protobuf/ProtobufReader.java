@@ -24,6 +24,8 @@ import java.util.Objects;
 /** Decodes the message indexes and the message of one schema's records. Not thread-safe. */
 public final class ProtobufReader implements RecordDecoder {
   private static final int MAX_YEAR = 9999;
+  private static final int TEXT_KEY_TAG = 1 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int TEXT_VALUE_TAG = 2 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
   private final ProtobufSchema schema;
   private final FieldSlots slots = new FieldSlots();
@@ -185,7 +187,11 @@ public final class ProtobufReader implements RecordDecoder {
   private void emitMap(MessageType entryType, long list, ContainerSink entries, int depth)
       throws IOException {
     Type keyType = entryType.fields[0].type;
+    boolean hasTextEntries = keyType == Type.STRING && entryType.fields[1].type == Type.STRING;
     for (int next = getFirstOccurrence(list); next != 0; next = slots.getNextOccurrence(next)) {
+      if (hasTextEntries && tryEmitTextEntry(slots.getRange(next), entries)) {
+        continue;
+      }
       int frame = pushFrame(entryType, depth);
       slots.scanFields(entryType, frame, bytes, slots.getRange(next));
       long key = slots.getValue(frame);
@@ -200,6 +206,24 @@ public final class ProtobufReader implements RecordDecoder {
       slots.popFrame(frame);
     }
     entries.finishContainer();
+  }
+
+  /** Handles the usual encoding: the key, then the value, each with a one-byte length. */
+  private boolean tryEmitTextEntry(long range, ContainerSink entries) throws IOException {
+    int start = getStart(range);
+    int keyLength = bytes[start + 1];
+    int valueStart = start + keyLength + 4;
+    int valueLength = FieldSlots.getEnd(range) - valueStart;
+    if ((keyLength | valueLength) < 0
+        || bytes[start] != TEXT_KEY_TAG
+        || bytes[valueStart - 2] != TEXT_VALUE_TAG
+        || bytes[valueStart - 1] != valueLength) {
+      return false;
+    }
+    // The tags and lengths are ASCII, so this validates both strings.
+    PaddedText.validateUtf8(bytes, start, getLength(range));
+    entries.selectKey(bytes, start + 2, keyLength).acceptText(bytes, valueStart, valueLength);
+    return true;
   }
 
   private void emitArray(MessageField field, long list, ContainerSink elements, int depth)
