@@ -1,5 +1,7 @@
 package io.loglake.ingest;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.DynamicMessage;
@@ -121,13 +123,35 @@ final class RecordFormatBenchmark {
     }
     Arrays.sort(nanos);
     System.out.printf(
-        "%s: %d records of %d bytes; ns/record: best %d, median %d; checksum %x%n",
+        "%s: %d records of %d bytes; ns/record: best %d, median %d, zstd decompression %d; checksum %x%n",
         format,
         recordCount,
         bytes.length / recordCount,
         nanos[0],
         nanos[passCount / 2],
+        measureDecompression(bytes, starts, passCount) / recordCount,
         checksum[0]);
+  }
+
+  /** Returns the best CPU time in nanoseconds, for batches of 1,000 values. */
+  private static long measureDecompression(byte[] bytes, int[] starts, int passCount) {
+    List<byte[]> frames = new ArrayList<>();
+    for (int index = 0; index + 1 < starts.length; index += 1000) {
+      int end = starts[Math.min(index + 1000, starts.length - 1)];
+      frames.add(Zstd.compress(Arrays.copyOfRange(bytes, starts[index], end), 1));
+    }
+    byte[] target = new byte[1 << 20];
+    long bestNanos = Long.MAX_VALUE;
+    try (ZstdDecompressCtx zstd = new ZstdDecompressCtx()) {
+      for (int pass = 0; pass < passCount; pass++) {
+        long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        frames.forEach(frame -> zstd.decompress(target, frame));
+        bestNanos =
+            Math.min(
+                bestNanos, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start);
+      }
+    }
+    return bestNanos;
   }
 
   private static void convertRecords(
@@ -179,11 +203,14 @@ final class RecordFormatBenchmark {
     GenericData.Record record = new GenericData.Record(AVRO_SCHEMA);
     for (int index = 0; index < row.size(); index++) {
       TypeKind kind = COLUMNS.get(index).type().kind();
-record.put(index, switch (row.get(index)) {
-case Long number when kind == TypeKind.DECIMAL -> ByteBuffer.wrap(BigInteger.valueOf(number).toByteArray());
-case Long number when kind == TypeKind.INTEGER -> number.intValue();
-case null, default -> row.get(index);
-});
+      record.put(
+          index,
+          switch (row.get(index)) {
+            case Long number when kind == TypeKind.DECIMAL ->
+                ByteBuffer.wrap(BigInteger.valueOf(number).toByteArray());
+            case Long number when kind == TypeKind.INTEGER -> number.intValue();
+            case null, default -> row.get(index);
+          });
     }
     return AvroRecords.encodeDatum(1, AVRO_SCHEMA, record);
   }

@@ -1,6 +1,5 @@
 package io.loglake.integration;
 
-import org.apache.kafka.common.serialization.Serializer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -33,6 +32,7 @@ import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
@@ -188,7 +188,8 @@ public final class TestCluster implements AutoCloseable {
     return createProducer(extraProperties, new StringSerializer());
   }
 
-  public <T> KafkaProducer<String, T> createProducer(Map<String, Object> extraProperties, Serializer<T> valueSerializer) {
+  public <T> KafkaProducer<String, T> createProducer(
+      Map<String, Object> extraProperties, Serializer<T> valueSerializer) {
     try (ClusterConnection connection = connectAsTool()) {
       Map<String, Object> properties = new HashMap<>();
       new SourceTopics(connection.getSettings(), connection.getCatalog())

@@ -33,7 +33,10 @@ class TypeWideningTest {
     List<String> oldTotals = cluster.queryRows(QUERIES.getFirst().formatted("widened"));
 
     for (String column : List.of("id", "user_id", "kind", "level")) {
-      cluster.execute("SET TimeZone = 'Asia/Tokyo'; ALTER TABLE widened ALTER COLUMN " + column + " TYPE BIGINT");
+      cluster.execute(
+          "SET TimeZone = 'Asia/Tokyo'; ALTER TABLE widened ALTER COLUMN "
+              + column
+              + " TYPE BIGINT");
     }
     cluster.execute("ALTER TABLE widened ALTER amount TYPE DECIMAL(18, 2)");
     assertEqualAnswers();
@@ -41,34 +44,56 @@ class TypeWideningTest {
       insertRows(2000 * part, 2000 * part + 1999, part % 2 == 0 ? 1L << 32 : 1);
     }
     assertEqualAnswers();
-    await("compaction").atMost(TestCluster.TIMEOUT).until(() ->
-        !cluster.queryRows("SELECT path FROM system.files WHERE table_name = 'widened' AND compaction_level > 0").isEmpty());
+    await("compaction")
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () ->
+                !cluster
+                    .queryRows(
+                        "SELECT path FROM system.files WHERE table_name = 'widened' AND compaction_level > 0")
+                    .isEmpty());
 
     assertEqualAnswers();
-    try (var connection = cluster.connect(); var statement = connection.createStatement()) {
+    try (var connection = cluster.connect();
+        var statement = connection.createStatement()) {
       statement.execute("SET snapshot_id = " + snapshotId);
-      assertThat(TestCluster.readRows(statement.executeQuery(QUERIES.getFirst().formatted("widened")))).isEqualTo(oldTotals);
+      assertThat(
+              TestCluster.readRows(statement.executeQuery(QUERIES.getFirst().formatted("widened"))))
+          .isEqualTo(oldTotals);
     }
   }
 
   @Test
   void refusesOtherChanges() throws SQLException {
-    cluster.execute("CREATE TABLE fixed_types (small INTEGER, large BIGINT, price DECIMAL(9, 2)) WITH (source = 'none')");
+    cluster.execute(
+        "CREATE TABLE fixed_types (small INTEGER, large BIGINT, price DECIMAL(9, 2)) WITH (source = 'none')");
     for (String change :
-        List.of("large TYPE INTEGER", "small TYPE SMALLINT", "small TYPE TEXT", "small TYPE DECIMAL(18, 0)", "price TYPE DECIMAL(8, 2)",
-            "price TYPE DECIMAL(12, 3)", "price TYPE DECIMAL(19, 2)", "price TYPE NUMERIC", "small TYPE BIGINT USING small + 1", "_source_partition TYPE BIGINT")) {
-      assertThatThrownBy(() -> cluster.execute("ALTER TABLE fixed_types ALTER COLUMN " + change), change)
+        List.of(
+            "large TYPE INTEGER",
+            "small TYPE SMALLINT",
+            "small TYPE TEXT",
+            "small TYPE DECIMAL(18, 0)",
+            "price TYPE DECIMAL(8, 2)",
+            "price TYPE DECIMAL(12, 3)",
+            "price TYPE DECIMAL(19, 2)",
+            "price TYPE NUMERIC",
+            "small TYPE BIGINT USING small + 1",
+            "_source_partition TYPE BIGINT")) {
+      assertThatThrownBy(
+              () -> cluster.execute("ALTER TABLE fixed_types ALTER COLUMN " + change), change)
           .hasFieldOrPropertyWithValue("SQLState", "0A000");
     }
   }
 
   private void insertRows(int first, int last, long base) throws SQLException {
     for (String table : List.of("widened", "wide")) {
-      cluster.execute("""
+      cluster.execute(
+          """
           INSERT INTO %s SELECT n * 1000 + %2$d, n %% 300 + %2$d, n %% 7 + %2$d, nullif(n %% 11, 0) + %2$d,
             (n + %2$d) * 0.01, TIMESTAMP '2026-01-01 12:00' + n * INTERVAL '1 second'
           FROM generate_series(%3$d, %4$d) AS numbers (n)
-          """.formatted(table, base, first, last));
+          """
+              .formatted(table, base, first, last));
     }
   }
 
@@ -77,7 +102,10 @@ class TypeWideningTest {
     for (String query : QUERIES) {
       List<String> expected = cluster.queryRows(query.formatted("wide"));
       for (int round = 0; round < 3; round++) {
-        assertThat(cluster.queryRows(query.formatted("widened"))).as(query).isNotEmpty().isEqualTo(expected);
+        assertThat(cluster.queryRows(query.formatted("widened")))
+            .as(query)
+            .isNotEmpty()
+            .isEqualTo(expected);
       }
     }
   }

@@ -6,14 +6,11 @@ import io.loglake.ingest.json.PaddedText;
 import io.loglake.ingest.json.RecordDecoder;
 import io.loglake.ingest.json.RecordLimits;
 import io.loglake.ingest.json.ValueSink;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.util.UUID;
-import org.apache.avro.io.BinaryDecoder;
-import org.apache.avro.io.DecoderFactory;
 
 /** Decodes the records of one Avro schema. Not thread-safe. */
 public final class AvroReader implements RecordDecoder {
@@ -85,7 +82,8 @@ public final class AvroReader implements RecordDecoder {
         sink.acceptDecimal(bytes, input.skipBytes(length), length, type.decimalScale);
       }
       case UUID -> {
-        ByteBuffer value = ByteBuffer.wrap(bytes, input.skipBytes(type.fixedLength), type.fixedLength);
+        ByteBuffer value =
+            ByteBuffer.wrap(bytes, input.skipBytes(type.fixedLength), type.fixedLength);
         sink.acceptText(new PaddedText(new UUID(value.getLong(), value.getLong()).toString()));
       }
       default -> throw new IllegalStateException("Unexpected type: kind=" + type.kind);

@@ -1,8 +1,8 @@
 package io.loglake.ingest.protobuf;
 
-import io.loglake.ingest.json.ByteCursor;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.loglake.ingest.json.ByteCursor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -135,9 +135,7 @@ final class FieldSlots {
         value =
             appendOccurrence(
                 getValue(slot),
-                isDelimited
-                    ? value
-                    : createRange(valueStart, input.getPosition() - valueStart));
+                isDelimited ? value : createRange(valueStart, input.getPosition() - valueStart));
       }
       values[slot] = value;
       isSet[slot] = true;

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A message type in the form that {@link ProtobufReader} reads. */
 final class MessageType {
@@ -33,6 +34,9 @@ final class MessageType {
   final FieldList fieldList;
   private final int[] numbers;
 
+  /** The field numbers from 1 up to this have no gap. */
+  private final int denseCount;
+
   /** The types that a message index selects. {@link ProtobufSchema} sets them once. */
   List<MessageType> nestedTypes = List.of();
 
@@ -42,6 +46,9 @@ final class MessageType {
             .sorted(Comparator.comparingInt(FieldDescriptor::getNumber))
             .toList();
     numbers = sorted.stream().mapToInt(FieldDescriptor::getNumber).toArray();
+    denseCount =
+        (int)
+            IntStream.range(0, numbers.length).filter(index -> numbers[index] == index + 1).count();
     fields = sorted.stream().map(MessageField::new).toArray(MessageField[]::new);
     fieldList = new FieldList(sorted.stream().map(FieldDescriptor::getName).toList());
     kind = classifyMessage(descriptor.getFullName(), sorted);
@@ -50,9 +57,7 @@ final class MessageType {
 
   /** Returns the index in {@link #fields}, which is negative for an unknown {@code number}. */
   int findField(int number) {
-    return number > 0 && number <= numbers.length && numbers[number - 1] == number
-        ? number - 1
-        : Arrays.binarySearch(numbers, number);
+    return number <= denseCount ? number - 1 : Arrays.binarySearch(numbers, number);
   }
 
   /** A schema can redefine a well-known name, so the fields must match too. */

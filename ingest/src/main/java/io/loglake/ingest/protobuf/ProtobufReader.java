@@ -1,6 +1,5 @@
 package io.loglake.ingest.protobuf;
 
-import io.loglake.ingest.json.ByteCursor;
 import static io.loglake.ingest.protobuf.FieldSlots.getFirstOccurrence;
 import static io.loglake.ingest.protobuf.FieldSlots.getLength;
 import static io.loglake.ingest.protobuf.FieldSlots.getStart;
@@ -8,6 +7,7 @@ import static io.loglake.ingest.protobuf.FieldSlots.getStart;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.FieldDescriptor.Type;
 import com.google.protobuf.WireFormat;
+import io.loglake.ingest.json.ByteCursor;
 import io.loglake.ingest.json.ContainerSink;
 import io.loglake.ingest.json.PaddedText;
 import io.loglake.ingest.json.RecordDecoder;
@@ -236,7 +236,7 @@ public final class ProtobufReader implements RecordDecoder {
       } else if (field.wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
         emitScalar(field, range, elements.selectIndex(count++));
       } else {
-input.reset(bytes, getStart(range), FieldSlots.getEnd(range));
+        input.reset(bytes, getStart(range), FieldSlots.getEnd(range));
         while (input.hasRemaining()) {
           long value = FieldSlots.readValue(input, field.wireType);
           emitScalar(field, value, elements.selectIndex(count++));
