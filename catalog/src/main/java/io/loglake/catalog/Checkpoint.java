@@ -46,12 +46,18 @@ public record Checkpoint(
     // Stored log entries hold fingerprints, so a table that has no such column must add 0.
     long changeHash =
         columns.stream()
-            .filter(column -> column.isDropped() || !column.formerNames().isEmpty())
+            .filter(
+                column ->
+                    column.isDropped() || column.isWidened() || !column.formerNames().isEmpty())
             .mapToLong(
                 column ->
                     Hashing.murmur3_128()
                         .hashUnencodedChars(
-                            column.fieldId() + ":" + column.name() + column.formerNames())
+                            column.fieldId()
+                                + ":"
+                                + column.name()
+                                + column.formerNames()
+                                + (column.isWidened() ? ":" + column.type().precision() : ""))
                         .asLong())
             .sum();
     return (changeHash >>> 2)

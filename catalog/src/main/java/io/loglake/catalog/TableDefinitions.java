@@ -133,7 +133,8 @@ public final class TableDefinitions {
             false,
             column.path(),
             column.formerNames(),
-            false));
+            false,
+            type.kind() != TypeKind.TIMESTAMP));
   }
 
   private static boolean keepsStoredValues(DataType oldType, DataType newType) {
@@ -178,7 +179,8 @@ public final class TableDefinitions {
                     column.isSmallint(),
                     column.path(),
                     formerNames,
-                    false))
+                    false,
+                    column.isWidened()))
             .schema();
     Map<String, String> options = new TreeMap<>(table.options());
     listFieldIdsByOption(schema)
@@ -223,7 +225,8 @@ public final class TableDefinitions {
             column.isSmallint(),
             null,
             List.of(),
-            true));
+            true,
+            column.isWidened()));
   }
 
   private static Map<String, List<Integer>> listFieldIdsByOption(TableSchema schema) {
@@ -330,6 +333,7 @@ public final class TableDefinitions {
             definition.isSmallint(),
             path == null ? null : FieldPath.addRoot(path),
             List.of(),
+            false,
             false));
   }
 

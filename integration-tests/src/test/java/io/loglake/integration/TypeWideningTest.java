@@ -2,7 +2,6 @@ package io.loglake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import java.sql.SQLException;
 import java.util.List;
@@ -40,18 +39,13 @@ class TypeWideningTest {
     }
     cluster.execute("ALTER TABLE widened ALTER amount TYPE DECIMAL(18, 2)");
     assertEqualAnswers();
-    for (int part = 0; part < 20; part++) {
+    for (int part = 0; part < 2; part++) {
       insertRows(2000 * part, 2000 * part + 1999, part % 2 == 0 ? 1L << 32 : 1);
     }
     assertEqualAnswers();
-    await("compaction")
-        .atMost(TestCluster.TIMEOUT)
-        .until(
-            () ->
-                !cluster
-                    .queryRows(
-                        "SELECT path FROM system.files WHERE table_name = 'widened' AND compaction_level > 0")
-                    .isEmpty());
+    // This rewrites the file with the narrow types.
+    cluster.execute("DELETE FROM widened WHERE id = -5000");
+    cluster.execute("DELETE FROM wide WHERE id = -5000");
 
     assertEqualAnswers();
     try (var connection = cluster.connect();
@@ -61,6 +55,27 @@ class TypeWideningTest {
               TestCluster.readRows(statement.executeQuery(QUERIES.getFirst().formatted("widened"))))
           .isEqualTo(oldTotals);
     }
+  }
+
+  @Test
+  void savesAWideValueProducedAfterEachChange() throws SQLException {
+    cluster.execute(
+        "CREATE TABLE streamed (id INTEGER, price DECIMAL(3, 2)) WITH (kafka_partitions = '1')");
+    cluster.produce("streamed", List.of("{\"id\": 1, \"price\": 1}"));
+    cluster.waitForRowCount("streamed", 1);
+
+    cluster.execute("ALTER TABLE streamed ALTER COLUMN id TYPE BIGINT");
+    cluster.produce("streamed", List.of("{\"id\": 4294967296}"));
+    cluster.waitForRowCount("streamed", 2);
+    for (int exponent = 1; exponent <= 2; exponent++) {
+      cluster.execute(
+          "ALTER TABLE streamed ALTER price TYPE DECIMAL(%d, 2)".formatted(3 + exponent));
+      cluster.produce("streamed", List.of("{\"price\": 1e" + exponent + "}"));
+      cluster.waitForRowCount("streamed", 2 + exponent);
+    }
+
+    assertThat(cluster.queryRows("SELECT sum(id), sum(price) FROM streamed"))
+        .containsExactly("4294967297|111.00");
   }
 
   @Test

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param formerNames the names before each RENAME COLUMN, which still match fields
  * @param isDropped whether DROP COLUMN has hidden it. Row checksums include its values, so
  *     compaction keeps them.
+ * @param isWidened whether ALTER COLUMN has widened its type
  */
 public record Column(
     int fieldId,
@@ -24,7 +25,8 @@ public record Column(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isSmallint,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String path,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> formerNames,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isDropped) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isDropped,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isWidened) {
   /** The {@code _source_partition} of the rows that a statement inserted. */
   public static final int INSERTED_PARTITION = -1;
 
@@ -55,7 +57,7 @@ public record Column(
   }
 
   public Column(int fieldId, String name, DataType type, boolean nullable) {
-    this(fieldId, name, type, nullable, false, null, List.of(), false);
+    this(fieldId, name, type, nullable, false, null, List.of(), false, false);
   }
 
   public boolean isHidden() {
