@@ -102,13 +102,14 @@ final class RecordFormatBenchmark {
   private static void measurePasses(
       String format, RecordConverter converter, byte[] bytes, int[] starts, int passCount) {
     long[] checksum = {0};
-    while (checksum[0] == 0) {
+    while (true) {
       try {
         convertRecords(
             converter,
             bytes,
             starts,
             batches -> listRows(batches).forEach(row -> checksum[0] += row.hashCode()));
+        break;
       } catch (SchemaUnavailableException _) {
         Thread.onSpinWait();
       }
