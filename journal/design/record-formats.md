@@ -77,6 +77,8 @@ The real-client run found that writers kept the narrow type after `ALTER`, becau
 3. Message indexes of `.proto` text do not count implicit map entries, but Python's serializer does. That matters if the
    record type is a nested message declared after a map, and the registry prints that map as `map<...>`.
 4. README.md still says that records are JSON. Add this file to journal/README.md.
+5. For review: `ArchitectureTest` now skips test jars, because the integration tests use that of `ingest`. `LocalCatalogTest`
+   uses `xml`, not `avro`, as its invalid format.
 
 ## CHANGELOG
 
