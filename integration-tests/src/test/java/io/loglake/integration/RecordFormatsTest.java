@@ -58,7 +58,7 @@ class RecordFormatsTest {
         .atMost(TestCluster.TIMEOUT)
         .untilAsserted(
             () ->
-                assertThat(cluster.queryRows(errorQuery).getFirst())
+                assertThat(String.join("\n", cluster.queryRows(errorQuery)))
                     .startsWith("stalled|")
                     .contains("schema registry", "HTTP 503"));
     produceIds(table, 1, 200, 300, firstVersion);
