@@ -1,7 +1,6 @@
 # Avro, Protobuf and type widening
 
-Issue 34, part 2. The features work on a cluster with real clients. **The speed target is missed for conversion alone**, and
-no tester has tried them yet.
+Issue 34, part 2. The features work on a cluster with real clients. **The speed target is missed for conversion alone**.
 
 ## Decoding
 
@@ -70,7 +69,7 @@ The real-client run found that writers kept the narrow type after `ALTER`, becau
 
 1. Speed: decode groups of records one field at a time, as `RecordGroup` does, and read Protobuf in one pass when its fields
    ascend. Measure on a quiet machine, also the added cost of opening a file.
-2. Not run: full CI; ten repetitions of the new cluster tests; Confluent's registry, Java serializers, HTTPS and real
+2. Not run: full CI; Confluent's registry, Java serializers, HTTPS and real
    authentication; schema references against a real registry; `RESUME INGEST`, stripes and quiet tables with these formats;
    a merge known to hold both narrow and wide files (a merge ran after widening, and `verify` passed); cache checkpoints
    after widening; Iceberg reads of widened decimals.
@@ -80,7 +79,11 @@ The real-client run found that writers kept the narrow type after `ALTER`, becau
 5. For review: `ArchitectureTest` now skips test jars, because the integration tests use that of `ingest`. `LocalCatalogTest`
    uses `xml`, not `avro`, as its invalid format.
 
-## CHANGELOG
+## Independent test
 
-- Tables read Avro and Protobuf topics: `format = 'avro'` or `'protobuf'`, with the `schema_registry.*` settings.
-- `ALTER TABLE ... ALTER COLUMN ... TYPE` widens `INTEGER` to `BIGINT` and adds `DECIMAL` precision, without rewriting files.
+84,000 records of each format, with 13 schema versions, a failing mock registry, two writer kills and widening under load: every
+value matched the producer's history, also after a restart and a `DELETE`, and the 835 overflows were rejected. A table that
+e72d234 wrote kept its totals when it was widened. Neither run reached a merge.
+
+`RecordFormatsTest` passed 10 of 10 runs and `TypeWideningTest` 9. In the tenth, a node could not bind a port of its reserved
+`PortRange` at cluster start. The owner of the port was not identified.
