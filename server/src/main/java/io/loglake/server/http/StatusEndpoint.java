@@ -14,8 +14,10 @@ import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Units;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
@@ -28,9 +30,11 @@ import io.loglake.sql.RejectionReasons;
 import io.loglake.sql.SqlService;
 import io.loglake.sql.UserAccount;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -141,8 +145,7 @@ public final class StatusEndpoint {
               .toList();
       return Map.of(
           "tables",
-          Lists.transform(
-              tables, table -> Map.of("name", table.name(), "columns", describeColumns(table))),
+          Lists.transform(tables, StatusEndpoint::describeDefinition),
           "views",
           Lists.transform(
               sql.listViews().stream().filter(view -> user.canReadView(view.viewId())).toList(),
@@ -155,6 +158,27 @@ public final class StatusEndpoint {
                           view.columns(),
                           column -> describeColumn(column.name(), column.type())))));
     }
+  }
+
+  private static Map<String, Object> describeDefinition(TableDefinition table) {
+    TableSchema schema = table.schema();
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("name", table.name());
+    fields.put("columns", describeColumns(table));
+    List<String> partitionColumnNames = new ArrayList<>();
+    for (Column column : schema.columns()) {
+      if (column.fieldId() == schema.timeFieldId()) {
+        fields.put("time_column", describeColumn(column.name(), column.type()));
+      }
+      if (column.fieldId() == schema.bucketFieldId()) {
+        fields.put("bucket_by", column.name());
+      }
+      if (schema.partitionFieldIds().contains(column.fieldId())) {
+        partitionColumnNames.add(column.name());
+      }
+    }
+    fields.put("partition_by", partitionColumnNames);
+    return fields;
   }
 
   private static List<Map<String, String>> describeColumns(TableDefinition table) {

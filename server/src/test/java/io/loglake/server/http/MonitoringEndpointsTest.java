@@ -3,7 +3,6 @@ package io.loglake.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.config.Settings;
-import io.loglake.server.auth.Authenticator;
 import io.loglake.server.config.ServerSettings;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -31,7 +30,7 @@ class MonitoringEndpointsTest {
             ServerSettings.HTTP_PORT)) {
       MonitoringEndpoints.register(
           listener,
-          new HttpAuthenticator(new Authenticator("password", _ -> Optional.empty())),
+          TestAuthenticators.create("password", _ -> Optional.empty()),
           _ -> isRestricted.get(),
           isReady::get,
           () -> false,

@@ -12,7 +12,6 @@ import io.loglake.core.table.TableChange;
 import io.loglake.core.type.DataType;
 import io.loglake.ingest.IngestAdmin.PartitionStatus;
 import io.loglake.ingest.SourceTopics;
-import io.loglake.server.auth.Authenticator;
 import io.loglake.server.config.ServerSettings;
 import io.loglake.sql.SqlService;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -65,8 +64,7 @@ class StatusEndpointTest {
               new MemoryObjectStore(),
               topics,
               new SqlService(catalog, null, new MemoryObjectStore(), settings))
-          .register(
-              listener, new HttpAuthenticator(new Authenticator("secret", _ -> Optional.empty())));
+          .register(listener, TestAuthenticators.create("secret", _ -> Optional.empty()));
       URI uri =
           URI.create("http://127.0.0.1:%d/v1/tables".formatted(listener.getAddress().getPort()));
       long initialBytes = HttpListenerTest.measureLiveBytes();
