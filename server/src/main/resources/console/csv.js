@@ -1,4 +1,7 @@
 import { isNumeric } from "./api.js";
+import { createElement } from "./elements.js";
+
+export const MAX_EXPORTED_ROWS = 100_000;
 
 /** Quotes text. A spreadsheet runs a cell that starts like a formula, so such text gets an apostrophe. */
 function quoteText(text) {
@@ -11,9 +14,15 @@ function quoteText(text) {
  * A row of one NULL is quoted, because readers skip blank lines.
  * @param {import("./api.js").Result} result
  */
-export function formatCsv({ columns, rows }) {
+function formatCsv({ columns, rows }) {
   const isNumber = columns.map(isNumeric);
   const formatField = (value, index) => (value === null ? "" : isNumber[index] ? value : quoteText(value));
   const lines = [columns.map((column) => quoteText(column.name)), ...rows.map((row) => row.map(formatField))];
   return `\uFEFF${lines.map((fields) => `${fields.join(",") || '""'}\r\n`).join("")}`;
+}
+
+export function downloadCsv(result, fileName) {
+  const url = URL.createObjectURL(new Blob([formatCsv(result)], { type: "text/csv" }));
+  createElement("a", { href: url, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(url), 60_000);
 }

@@ -1,12 +1,14 @@
-import { callApi, cancelRequest, createRequestId, runQuery } from "./api.js";
+import { cancelRequest, createRequestId, runQuery } from "./api.js";
 import { createChart } from "./charts.js";
-import { formatCsv } from "./csv.js";
+import { downloadCsv, MAX_EXPORTED_ROWS } from "./csv.js";
 import { createElement, createNote, createTable, getElement, showError } from "./elements.js";
 import { recordStatement } from "./history.js";
+import { addSchemaListener, loadSchema } from "./schema.js";
+import { quoteIdentifier } from "./sql-text.js";
 
-const MAX_FETCHED_ROWS = 100_000;
 const MAX_TABLE_ROWS = 1_000;
 const MAX_CHART_ROWS = 5_000;
+const MIN_CHART_WIDTH = 520;
 
 const editor = getElement("sql");
 /** @type {import("./api.js").Result & {sql: string, notices: string[]}|null} */
@@ -43,7 +45,7 @@ function renderResult() {
   getElement("result-statement").textContent = result?.columns.length > 0 ? result.sql : "";
   if (result) {
     const container = getElement("result");
-    container.replaceChildren(...createResultView(container.offsetWidth - 16, container.offsetHeight - 4));
+    container.replaceChildren(...createResultView(Math.max(MIN_CHART_WIDTH, container.offsetWidth - 16), container.offsetHeight - 4));
   }
 }
 
@@ -95,7 +97,7 @@ function executeEditorText() {
 
 /** Runs a statement and updates the table list. A failure of the update is only a notice. */
 async function fetchResult({ id, sql }) {
-  const response = { notices: [], sql, ...(await runQuery(sql, { max_rows: MAX_FETCHED_ROWS, request_id: id })) };
+  const response = { notices: [], sql, ...(await runQuery(sql, { max_rows: MAX_EXPORTED_ROWS, request_id: id })) };
   if (response.columns.length === 0) {
     await loadSchema().catch((error) =>
       response.notices.push(
@@ -145,20 +147,14 @@ async function executeStatement(sql, editorText = null) {
   renderResult();
 }
 
-function exportCsv() {
-  const url = URL.createObjectURL(new Blob([formatCsv(result)], { type: "text/csv" }));
-  createElement("a", { href: url, download: "result.csv" }).click();
-  setTimeout(() => URL.revokeObjectURL(url), 60_000);
-}
-
-function createTableEntry({ name, columns, isView }, index) {
+function createTableEntry({ name, columns, isView }, isOpen) {
   const previewTable = () => {
     view = "table";
-    executeStatement(`SELECT * FROM "${name.replaceAll('"', '""')}" LIMIT 100`);
+    executeStatement(`SELECT * FROM ${quoteIdentifier(name)} LIMIT 100`);
   };
   return createElement(
     "details",
-    { open: index === 0 },
+    { open: isOpen },
     createElement("summary", {}, name, isView ? createElement("span", { className: "muted" }, " view") : ""),
     ...columns.map((column) =>
       createElement("div", { className: "column" }, column.name, createElement("span", { className: "muted", title: column.type }, column.type)),
@@ -167,14 +163,16 @@ function createTableEntry({ name, columns, isView }, index) {
   );
 }
 
-/** Fills the table list. Throws if the credentials are wrong. */
-export async function loadSchema() {
-  const { tables, views } = await callApi("v1/tables");
-  const relations = [...tables, ...views.map((definition) => ({ ...definition, isView: true }))];
+/** Fills the table list. The entries that were expanded stay expanded. */
+function renderTableList(relations) {
+  const isInitial = !getElement("schema").querySelector("details");
+  const openNames = [...getElement("schema").querySelectorAll("[open] summary")].map((summary) => summary.firstChild.textContent);
+  const entries = relations.map((relation, index) => createTableEntry(relation, isInitial ? index === 0 : openNames.includes(relation.name)));
   const emptyNote = createNote("No table is visible to you. An administrator can run CREATE TABLE or GRANT SELECT.");
-  getElement("schema").replaceChildren(...(relations.length > 0 ? relations.map(createTableEntry) : [emptyNote]));
+  getElement("schema").replaceChildren(...(entries.length > 0 ? entries : [emptyNote]));
 }
 
+addSchemaListener(renderTableList);
 // The editor keeps its focus, and with it the selection.
 getElement("run").onmousedown = (event) => event.preventDefault();
 getElement("run").onclick = (event) => {
@@ -184,7 +182,7 @@ getElement("run").onclick = (event) => {
   }
 };
 getElement("cancel").onclick = cancelRunningRequest;
-getElement("export").onclick = exportCsv;
+getElement("export").onclick = () => downloadCsv(result, "result.csv");
 getElement("views").onclick = (event) => {
   view = event.target.dataset.view ?? view;
   renderResult();
