@@ -11,7 +11,7 @@ export function quoteString(text) {
 
 /** Returns `text` as a literal to compare with `column`. Throws if a numeric column gets no number. */
 export function formatLiteral(text, column) {
-  if (!isNumeric(column)) {
+  if (!isNumeric(column) || ["NaN", "Infinity", "-Infinity"].includes(text)) {
     return quoteString(text);
   }
   if (!/^-?(\d+(\.\d*)?|\.\d+)(e[+-]?\d+)?$/i.test(text.trim())) {
