@@ -1,0 +1,46 @@
+# A funnel builder and a lasting sign-in in the console
+
+**Problem.** Issue 34, part 3: an analyst needed SQL for every funnel, and a reload asked for the password.
+[docs/guide/console.md](../../docs/guide/console.md) describes the result.
+
+## Decisions
+
+These were reasoned; the alternatives were not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Content of a link | The form's names and values in the URL fragment, validated and compiled in the reader's browser | SQL with a read-only check, since a `SELECT` can call `pg_terminate_backend`; saved funnels in the catalog, which need owners and retention |
+| Session | A token signed with `cluster.secret` over the user, the expiration time and the password's verifier | A map on each node, which fails behind a load balancer and after a restart; a catalog write for each sign-in. The cost: Sign out cannot revoke a copied token. |
+| Storage of the token | Local storage | An HttpOnly cookie, which goes to every port of the host and cannot be deleted while the node hangs; session storage, with which each opened link asks for the password |
+| Mode | `strict_once`, except that provably disjoint steps use the default mode | Always the default, in which "view, view" converts everybody |
+| Time to convert | A second statement, after the counts | One statement: step times take the row path, about ten times the latency below |
+| Breakdown | One funnel for each user and value, as the kernel groups | Attribution to the value at step 1, which `window_funnel` cannot return |
+
+## Timing
+
+Milliseconds per request as Chromium saw them, for three warm runs of a three-step funnel with three breakdown values. One query node in a 4-core test cluster on a busy
+machine; generated rows, 20 for each user. Overall and breakdown statements run at the same time. Reuse of partial results was not disabled.
+
+| Rows | Counts, overall and breakdown | Medians, overall and breakdown | User list | Timeline |
+|---|---|---|---|---|
+| 10,000 | 14 to 23 | 14 to 25 | 17 to 19 | 11 to 14 |
+| 20 million | 24 to 115 | 357 to 705 | 20 to 54 | 10 to 13 |
+
+The first breakdown by a BOOLEAN, DOUBLE and DATE column of the large table took 798, 563 and 192 ms.
+
+## State
+
+Built, and covered by `FunnelBuilderTest`, `ConsoleTest` and `SessionTokensTest`. `ConsoleTest` now deletes the stored token before each test; none of its assertions changed.
+On the final code `FunnelBuilderTest` passed 6 of 6 runs, and `ConsoleTest` and `FunnelChartTest` 2 of 2; ten each are still due. Lint passes.
+
+Not run: a trial by another tester; the whole test suite; Firefox, Safari or a real phone (only Chromium emulating 360 pixels); a token across two running nodes (unit test only);
+TLS; a table under live ingest; a breakdown with NaN values.
+
+Remaining: the runs above, and a mention in README.md. The builder quotes a table's name as one identifier, so schemas (part 4) must change `compileFunnel`, `formatSuggestionsSql`
+and the table preview. Possible later: attribution of a breakdown to step 1, suggestions for map keys, paging of a timeline, and time zones other than UTC.
+
+## CHANGELOG lines
+
+- The console has a funnel builder with breakdowns, time to convert, drop-out lists, user timelines and links that run with the reader's privileges.
+- The console stays signed in for 12 hours, also after the browser is closed, with a token from `POST /v1/session`. It fits a phone and shows other clients' DDL.
+- `GET /v1/tables` returns each table's `time_column`, `bucket_by` and `partition_by`.
