@@ -304,7 +304,10 @@ class FunnelBuilderTest {
     browser.executeScript(
         "location.hash = arguments[0]",
         encodeFragment(DEFINITION.replace("clicks", "slow_clicks")));
-    browser.waitForText(".statements pre", "slow_clicks");
+    String runningQuery = "SELECT sql_text FROM system.queries WHERE state = 'running'";
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> cluster.queryRows(runningQuery).toString().contains("slow_clicks"));
 
     browser.findElement("#funnel-cancel").click();
 
