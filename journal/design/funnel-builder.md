@@ -31,16 +31,11 @@ The first breakdown by a BOOLEAN, DOUBLE and DATE column of the large table took
 ## State
 
 Built, and covered by `FunnelBuilderTest`, `ConsoleTest` and `SessionTokensTest`. `ConsoleTest` now deletes the stored token before each test; none of its assertions changed.
-On the final code `FunnelBuilderTest` passed 6 of 6 runs, and `ConsoleTest` and `FunnelChartTest` 2 of 2; ten each are still due. Lint passes.
+On the final code `FunnelBuilderTest` passed 10 of 10 runs and `ConsoleTest` 13 of 13.
+Another tester compared 40 random funnels in Chromium with self-joins in DuckDB: counts, breakdowns (also NaN and NULL), user lists and timelines were equal. A token worked on both query nodes.
 
-Not run: a trial by another tester; the whole test suite; Firefox, Safari or a real phone (only Chromium emulating 360 pixels); a token across two running nodes (unit test only);
-TLS; a table under live ingest; a breakdown with NaN values.
+Not run: the whole test suite; Firefox, Safari or a real phone (only Chromium emulating 360 pixels);
+TLS; a table under live ingest; an independent check of the medians.
 
 Remaining: the runs above, and a mention in README.md. The builder quotes a table's name as one identifier, so schemas (part 4) must change `compileFunnel`, `formatSuggestionsSql`
 and the table preview. Possible later: attribution of a breakdown to step 1, suggestions for map keys, paging of a timeline, and time zones other than UTC.
-
-## CHANGELOG lines
-
-- The console has a funnel builder with breakdowns, time to convert, drop-out lists, user timelines and links that run with the reader's privileges.
-- The console stays signed in for 12 hours, also after the browser is closed, with a token from `POST /v1/session`. It fits a phone and shows other clients' DDL.
-- `GET /v1/tables` returns each table's `time_column`, `bucket_by` and `partition_by`.
