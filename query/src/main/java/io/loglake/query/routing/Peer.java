@@ -53,6 +53,10 @@ final class Peer {
   private boolean hasRoundTrips;
   private boolean isDegraded;
   private long degradedSinceNanos;
+
+  /** Whether a call has failed since {@link #degradedSinceNanos}. */
+  private boolean hasFailedCall;
+
   private volatile long overloadNanos;
 
   Peer(LongSupplier clock) {
@@ -85,6 +89,7 @@ final class Peer {
     suspicionEndNanos = clock.getAsLong() + SUSPICION_NANOS;
     recordRoundTrip(true);
     markDegraded();
+    hasFailedCall = true;
   }
 
   /** Is called by one thread, once per round. */
@@ -110,6 +115,7 @@ final class Peer {
   private void markDegraded() {
     if (!isDegraded) {
       isDegraded = true;
+      hasFailedCall = false;
       degradedSinceNanos = clock.getAsLong();
     }
   }
@@ -168,7 +174,21 @@ final class Peer {
     return isDegraded;
   }
 
-  synchronized boolean isPersistentlyDegraded() {
-    return isDegraded && clock.getAsLong() - degradedSinceNanos > PERSISTENCE_NANOS;
+  /** Returns for how long the link has been degraded, or 0 if it is not. */
+  synchronized long getDegradedNanos() {
+    return isDegraded ? clock.getAsLong() - degradedSinceNanos : 0;
+  }
+
+  boolean isPersistentlyDegraded() {
+    return getDegradedNanos() > PERSISTENCE_NANOS;
+  }
+
+  /**
+   * Returns whether a persistently degraded link also fails calls or delivers no reply. Delayed
+   * replies alone do not count, because a healthy node with saturated cores has them too.
+   */
+  synchronized boolean isUnreachable() {
+    return isPersistentlyDegraded()
+        && (hasFailedCall || clock.getAsLong() - loadNanos > PERSISTENCE_NANOS);
   }
 }

@@ -19,6 +19,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Judges the query nodes that this node calls by their replies, because a node that heartbeats to
@@ -27,6 +29,8 @@ import java.util.stream.Collectors;
  */
 public final class WorkerMonitor {
   public static final Duration ROUND_INTERVAL = Duration.ofMillis(200);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerMonitor.class);
 
   /** Healthy machines differ in speed by up to half of this factor. */
   private static final int OUTLIER_FACTOR = 4;
@@ -42,6 +46,7 @@ public final class WorkerMonitor {
   private final RpcClient rpc;
   private final LongSupplier clock;
   private final Map<String, Peer> peerById = new ConcurrentHashMap<>();
+  private final Set<String> faultyNodeIds = ConcurrentHashMap.newKeySet();
   private final AtomicDouble medianRoundTripNanos = new AtomicDouble(1e6);
   private volatile double medianNanosPerRow = Double.POSITIVE_INFINITY;
 
@@ -150,6 +155,7 @@ public final class WorkerMonitor {
         speeds.length == 0 ? Double.POSITIVE_INFINITY : speeds[(speeds.length - 1) / 2];
 
     compareBacklogs();
+    logNewFaults();
     peerById.forEach(
         (nodeId, peer) -> {
           NodeInfo node = workerById.get(nodeId);
@@ -175,10 +181,28 @@ public final class WorkerMonitor {
     }
   }
 
+  private void logNewFaults() {
+    faultyNodeIds.retainAll(peerById.keySet());
+    peerById.forEach(
+        (nodeId, peer) -> {
+          if (!isFaulty(peer)) {
+            faultyNodeIds.remove(nodeId);
+          } else if (faultyNodeIds.add(nodeId)) {
+            LOGGER.info(
+                "A query node is slow or unreachable: nodeId={}, isUnreachable={}, load={}, medianNanosPerRow={}",
+                nodeId,
+                peer.isUnreachable(),
+                peer.getLoad(),
+                medianNanosPerRow);
+          }
+        });
+  }
+
   private void compareBacklogs() {
     long[] backlogs =
         peerById.values().stream()
-            .filter(peer -> peer.getLoad().nanosPerRow() > 0 && !isFaulty(peer))
+            .filter(peer -> peer.getLoad().nanosPerRow() > 0)
+            .filter(peer -> !isSlow(peer) && !peer.isPersistentlyDegraded())
             .mapToLong(Peer::estimateBacklogNanos)
             .sorted()
             .toArray();
@@ -205,7 +229,7 @@ public final class WorkerMonitor {
 
   /** Returns whether a node is worth replacing by one that must load its shards first. */
   boolean isFaulty(Peer peer) {
-    return isSlow(peer) || peer.isPersistentlyDegraded();
+    return isSlow(peer) || peer.isUnreachable();
   }
 
   private boolean isSlow(Peer peer) {

@@ -32,7 +32,7 @@ public final class WorkerRouter {
    */
   private static final double FULL_DIVERSION_SHARE = 0.2;
 
-  /** The shards of an overloaded node go to cold candidates one by one, between these times. */
+  /** An overloaded or degraded node sheds its shards one by one, between these times. */
   private static final double FIRST_MOVE_NANOS = 8e9;
 
   private static final double LAST_MOVE_NANOS = 56e9;
@@ -135,7 +135,7 @@ public final class WorkerRouter {
         // A node that makes no progress is replaced by any other, at whatever cost in cache misses.
         .or(
             () ->
-                source.getLoad().isStalled() || source.isPersistentlyDegraded()
+                source.getLoad().isStalled() || source.isUnreachable()
                     ? Optional.ofNullable(selectLookupNode(entry, excludedNodeIds))
                         .filter(node -> monitor.isHealthy(node.nodeId()))
                     : Optional.empty())
@@ -229,13 +229,17 @@ public final class WorkerRouter {
   /** Returns whether {@code target} should load {@code shard} to relieve {@code source}. */
   private boolean justifiesLoad(Shard shard, Peer source, Peer target) {
     boolean canHelp = target.getLoad().acceptsColdShards() && !source.getLoad().isLoading();
-    if (monitor.isFaulty(target) || !(canHelp || source.isPersistentlyDegraded())) {
+    if (monitor.isFaulty(target)
+        || target.isPersistentlyDegraded()
+        || !(canHelp || source.isUnreachable())) {
       return false;
     }
+    double moveNanos =
+        FIRST_MOVE_NANOS + computeFraction(shard) * (LAST_MOVE_NANOS - FIRST_MOVE_NANOS);
     return monitor.isFaulty(source)
+        || source.getDegradedNanos() > moveNanos
         || (WorkerMonitor.isFarLonger(source.estimateBacklogNanos(), target.estimateBacklogNanos())
-            && source.getOverloadNanos()
-                > FIRST_MOVE_NANOS + computeFraction(shard) * (LAST_MOVE_NANOS - FIRST_MOVE_NANOS));
+            && source.getOverloadNanos() > moveNanos);
   }
 
   private boolean isWarm(NodeInfo node, long tableId, ShardLayout.Entry entry) {

@@ -165,6 +165,56 @@ class RoutingTest {
   }
 
   @Test
+  void loadsNoColdStandbyForSevenSecondsOfDelayedReplies() {
+    recordDelayedReplies(7);
+
+    assertThat(countScans("n0")).isEqualTo(100);
+    assertThat(
+            router.selectHedgeNode(
+                TABLE_ID, ENTRIES.getFirst(), NODES.getFirst(), false, Set.of("n0")))
+        .isNull();
+    assertThat(selectLookupNodeId()).isEqualTo("n1");
+    recordReply("n1", 1, 1, true, 0);
+    assertThat(countScans("n1")).isEqualTo(100);
+  }
+
+  @Test
+  void keepsTheShardsOfALoadingNodeWithDelayedReplies() {
+    loadingIds.add("n0");
+    recordDelayedReplies(60);
+
+    assertThat(countScans("n0")).isEqualTo(100);
+  }
+
+  @Test
+  void movesTheShardsOfADegradedNodeOneByOne() {
+    recordDelayedReplies(32);
+    assertThat(countScans("n1")).isBetween(35L, 65L);
+    recordDelayedReplies(28);
+    assertThat(countScans("n1")).isEqualTo(100);
+  }
+
+  @Test
+  void usesAColdStandbyOnceADegradedNodeStopsReplying() {
+    recordDelayedReplies(1);
+    unreachableIds.add("n0");
+    runRounds(21);
+
+    assertThat(countScans("n1")).isEqualTo(100);
+  }
+
+  @Test
+  void usesAColdStandbyIfADegradedNodeAlsoFailedACall() {
+    monitor.recordFailure("n0");
+    recordDelayedReplies(7);
+    assertThat(countScans("n1")).isEqualTo(100);
+
+    runRounds(15);
+    recordDelayedReplies(7);
+    assertThat(countScans("n0")).isEqualTo(100);
+  }
+
+  @Test
   void avoidsANodeThatIsUpButUnreachableUntilItAnswersPings() {
     unreachableIds.add("n0");
     monitor.recordFailure("n0");
@@ -271,6 +321,17 @@ class RoutingTest {
         TABLE_ID,
         new Protocol.TaskResponse(null, List.of(), List.of(), load, warmIds, SECOND_NANOS, 0, null),
         SECOND_NANOS + roundTripNanos);
+  }
+
+  /** In each second, n0 has three delayed replies and n1 has a prompt one. */
+  private void recordDelayedReplies(int durationSeconds) {
+    for (int second = 0; second < durationSeconds; second++) {
+      IntStream.range(0, 3).forEach(_ -> recordReply("n0", 1, 1, false, SECOND_NANOS / 5));
+      recordReply("n1", 1, 1, false, 0);
+      runRounds(5);
+    }
+    // Replaces the idle load of the last ping.
+    recordReply("n0", 1, 1, false, SECOND_NANOS / 5);
   }
 
   private void runRounds(int roundCount) {
