@@ -26,6 +26,8 @@ final class Peer {
 
   private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+  private static final long PREFETCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** A load report is current until it is older than this share of its backlog. */
   private static final double SILENCE_SHARE = 0.3;
 
@@ -45,6 +47,7 @@ final class Peer {
   private long loadNanos;
   private long suspicionEndNanos;
   private long nextPingNanos;
+  private long nextPrefetchNanos;
   private double meanTaskNanos;
 
   /** Has a bit for each recent round trip, the newest lowest, which is set if it was delayed. */
@@ -64,6 +67,7 @@ final class Peer {
     loadNanos = clock.getAsLong();
     suspicionEndNanos = loadNanos;
     nextPingNanos = loadNanos;
+    nextPrefetchNanos = loadNanos;
   }
 
   synchronized void recordLoad(WorkerLoad reported) {
@@ -149,6 +153,16 @@ final class Peer {
     boolean isDue = nowNanos - nextPingNanos >= 0;
     if (isDue) {
       nextPingNanos = nowNanos + PING_INTERVAL_NANOS;
+    }
+    return isDue;
+  }
+
+  /** Returns true at most once per prefetch interval. */
+  synchronized boolean tryStartPrefetch() {
+    long nowNanos = clock.getAsLong();
+    boolean isDue = nowNanos - nextPrefetchNanos >= 0;
+    if (isDue) {
+      nextPrefetchNanos = nowNanos + PREFETCH_INTERVAL_NANOS;
     }
     return isDue;
   }

@@ -5,11 +5,13 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.table.Shard;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.WorkerLoad;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +44,8 @@ public final class WorkerMonitor {
   private static final double MEDIAN_STEP = 1.05;
 
   private static final long MIN_OVERLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final Duration PREFETCH_REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
   private final RpcClient rpc;
   private final LongSupplier clock;
@@ -138,6 +142,21 @@ public final class WorkerMonitor {
                       peer.recordLoad(Json.decode(reply, WorkerLoad.class));
                     }
                   });
+    }
+  }
+
+  /**
+   * Asks {@code node} to load {@code shard} in the background, unless it has just been asked for
+   * any shard. Does not block. A failure is ignored, because later scans repeat the request.
+   */
+  void requestPrefetch(NodeInfo node, long tableId, Shard shard) {
+    if (getPeer(node.nodeId()).tryStartPrefetch()) {
+      var _ =
+          rpc.call(
+              node.rpcAddress(),
+              Protocol.PREFETCH_SHARD,
+              Protocol.encodeMessage(new Protocol.PrefetchRequest(tableId, shard), List.of()),
+              PREFETCH_REQUEST_TIMEOUT);
     }
   }
 

@@ -75,7 +75,8 @@ public final class WorkerRouter {
 
   /**
    * Returns the first usable candidate, or a later one that is better connected or has a shorter
-   * backlog, else another node, or null if all are excluded.
+   * backlog, else another node, or null if all are excluded. May ask a cold candidate to prefetch
+   * the shard for later scans.
    */
   public @Nullable NodeInfo selectScanNode(
       long tableId, ShardLayout.Entry entry, Set<String> excludedNodeIds) {
@@ -94,14 +95,20 @@ public final class WorkerRouter {
                 : null;
     return entry -> {
       Candidate selected = null;
+      boolean hasPrefetchNode = false;
       for (String nodeId : entry.candidates()) {
         Candidate candidate = candidateById.computeIfAbsent(nodeId, readCandidate);
-        if (selected == null
-            || (candidate != null
-                && shouldDivert(entry.shard(), selected, candidate)
-                && (isWarm(candidate.node, tableId, entry)
-                    || justifiesLoad(entry.shard(), selected.peer, candidate.peer)))) {
+        if (selected == null) {
           selected = candidate;
+        } else if (candidate != null && shouldDivert(entry.shard(), selected, candidate)) {
+          if (isWarm(candidate.node, tableId, entry)
+              || justifiesColdScan(selected.peer, candidate.peer)) {
+            selected = candidate;
+          } else if (!hasPrefetchNode
+              && justifiesPrefetch(entry.shard(), selected.peer, candidate.peer)) {
+            hasPrefetchNode = true;
+            monitor.requestPrefetch(candidate.node, tableId, entry.shard());
+          }
         }
       }
       return selected == null ? selectFallback(entry, excludedNodeIds) : selected.node;
@@ -118,11 +125,7 @@ public final class WorkerRouter {
     Peer source = getPeer(lateNode);
     return listCandidates(entry, excludedNodeIds).stream()
         .filter(node -> monitor.isHealthy(node.nodeId()))
-        .filter(
-            node ->
-                isWarm(node, tableId, entry)
-                    || (monitor.isFaulty(source)
-                        && justifiesLoad(entry.shard(), source, getPeer(node))))
+        .filter(node -> isWarm(node, tableId, entry) || justifiesColdScan(source, getPeer(node)))
         .filter(
             node ->
                 !monitor.isHealthy(lateNode.nodeId())
@@ -226,20 +229,27 @@ public final class WorkerRouter {
     return (HashCommon.murmurHash3(shard.getId()) & 0xFFFF) / 65_536.0;
   }
 
-  /** Returns whether {@code target} should load {@code shard} to relieve {@code source}. */
-  private boolean justifiesLoad(Shard shard, Peer source, Peer target) {
-    boolean canHelp = target.getLoad().acceptsColdShards() && !source.getLoad().isLoading();
-    if (monitor.isFaulty(target)
-        || target.isPersistentlyDegraded()
-        || !(canHelp || source.isUnreachable())) {
-      return false;
-    }
-    double moveNanos =
-        FIRST_MOVE_NANOS + computeFraction(shard) * (LAST_MOVE_NANOS - FIRST_MOVE_NANOS);
-    return monitor.isFaulty(source)
-        || source.getDegradedNanos() > moveNanos
-        || (WorkerMonitor.isFarLonger(source.estimateBacklogNanos(), target.estimateBacklogNanos())
-            && source.getOverloadNanos() > moveNanos);
+  /** Returns whether a scan should wait for {@code target} to load a shard of {@code source}. */
+  private boolean justifiesColdScan(Peer source, Peer target) {
+    return monitor.isFaulty(source) && canLoadShard(source, target);
+  }
+
+  /** Returns whether {@code target} should load {@code shard} while {@code source} serves it. */
+  private boolean justifiesPrefetch(Shard shard, Peer source, Peer target) {
+    long overloadNanos =
+        WorkerMonitor.isFarLonger(source.estimateBacklogNanos(), target.estimateBacklogNanos())
+            ? source.getOverloadNanos()
+            : 0;
+    return Math.max(overloadNanos, source.getDegradedNanos())
+            > FIRST_MOVE_NANOS + computeFraction(shard) * (LAST_MOVE_NANOS - FIRST_MOVE_NANOS)
+        && canLoadShard(source, target);
+  }
+
+  private boolean canLoadShard(Peer source, Peer target) {
+    return !monitor.isFaulty(target)
+        && !target.isPersistentlyDegraded()
+        && (source.isUnreachable()
+            || (target.getLoad().acceptsColdShards() && !source.getLoad().isLoading()));
   }
 
   private boolean isWarm(NodeInfo node, long tableId, ShardLayout.Entry entry) {

@@ -55,6 +55,10 @@ public final class Protocol {
    */
   public static final RpcMethod PING = new RpcMethod("query.ping.v2", false);
 
+  /** A {@link PrefetchRequest}. The reply is empty, and does not wait for the load. */
+  public static final RpcMethod PREFETCH_SHARD =
+      new RpcMethod("query.prefetch_shard", false).withRelay();
+
   private static final long PLAN_BYTES_PER_ENCODED_BYTE = 8;
 
   private Protocol() {}
@@ -190,6 +194,9 @@ public final class Protocol {
       Map<Long, List<Integer>> fieldIdsInUseByTable,
       int taskCount,
       long finishedScanCount) {}
+
+  /** Asks a worker to make {@code shard} a warm standby. */
+  public record PrefetchRequest(long tableId, Shard shard) {}
 
   /** Asks for a {@link LoadReport}, and names the columns that most workers scan. */
   public record LoadRequest(Map<Long, List<Integer>> fieldIdsInUseByTable) {}

@@ -140,6 +140,12 @@ public final class ShardOwnership {
     return loadingPhase.isActive();
   }
 
+  void requestPrefetch(Protocol.PrefetchRequest request) {
+    if (standbysByTable.get(request.tableId()) instanceof WarmStandbys standbys) {
+      standbys.requestShard(request.shard());
+    }
+  }
+
   void recordScan(long tableId, List<Shard> shards) {
     scanCount.incrementAndGet();
     Set<Shard> ownedShards = ownedShardsByTable.getOrDefault(tableId, Set.of());

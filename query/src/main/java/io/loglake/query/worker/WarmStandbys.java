@@ -5,11 +5,14 @@ import com.google.common.collect.MultimapBuilder;
 import io.loglake.core.table.Shard;
 import io.loglake.query.layout.ShardLayout;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Selects the standby shards of one table that a node keeps in memory like its own, so that they
@@ -27,6 +30,10 @@ public final class WarmStandbys {
   /** Above this share, shards in use evict each other, so none is reported as warm. */
   private static final double MAX_SHARE_TO_OFFER = 1.15;
 
+  /** A request for a shard expires after this many updates unless it is repeated. */
+  private static final int REQUEST_ROUND_COUNT = 15;
+
+  private final Map<Shard, Integer> requestAgeByShard = new ConcurrentHashMap<>();
   private final List<Shard> shards = new ArrayList<>();
   private volatile Set<Long> loadedShardIds = Set.of();
 
@@ -57,16 +64,28 @@ public final class WarmStandbys {
     return List.copyOf(shardsByRank.values());
   }
 
+  /** Records, from any thread, that the owner of {@code shard} is overloaded or degraded. */
+  void requestShard(Shard shard) {
+    requestAgeByShard.put(shard, 0);
+  }
+
   /**
-   * Adds or removes at most one of {@code candidates}, and returns the shards to keep warm. These
-   * include all of {@code shardsInUse}, which displace the others.
+   * Adds or removes at most one requested shard or one of {@code candidates}, and returns the
+   * shards to keep warm. These include all of {@code shardsInUse}. Those and the requested shards
+   * displace the others.
    */
   public List<Shard> updateShards(
       List<Shard> candidates, List<Shard> shardsInUse, CacheState cache, int slowdown) {
+    requestAgeByShard.replaceAll((_, roundCount) -> roundCount + 1);
+    requestAgeByShard.values().removeIf(roundCount -> roundCount > REQUEST_ROUND_COUNT);
+    List<Shard> requiredShards =
+        Stream.concat(shardsInUse.stream(), shards.stream().filter(requestAgeByShard::containsKey))
+            .distinct()
+            .toList();
     shards.retainAll(candidates);
-    shards.removeAll(shardsInUse);
-    shards.addAll(0, shardsInUse);
-    if (cache.memoryShare() > MAX_SHARE_TO_KEEP && shards.size() > shardsInUse.size()) {
+    shards.removeAll(requiredShards);
+    shards.addAll(0, requiredShards);
+    if (cache.memoryShare() > MAX_SHARE_TO_KEEP && shards.size() > requiredShards.size()) {
       shards.removeLast();
     }
     loadedShardIds =
@@ -79,17 +98,22 @@ public final class WarmStandbys {
                             || loadedShardIds.contains(shard.getId())))
             .map(Shard::getId)
             .collect(Collectors.toUnmodifiableSet());
-    if (cache.isWarm()
+    if (!shards.containsAll(requestAgeByShard.keySet())) {
+      if (cache.isWarm() && cache.memoryShare() <= 1) {
+        addFirstMissingShard(requestAgeByShard.keySet());
+      }
+    } else if (cache.isWarm()
         && cache.shardShare() > 0
         && cache.memoryShare() + cache.shardShare() <= MAX_SHARE_TO_ADD
         && ++idleRoundCount >= slowdown) {
       idleRoundCount = 0;
-      candidates.stream()
-          .filter(shard -> !shards.contains(shard))
-          .findFirst()
-          .ifPresent(shards::add);
+      addFirstMissingShard(candidates);
     }
     return List.copyOf(shards);
+  }
+
+  private void addFirstMissingShard(Collection<Shard> candidates) {
+    candidates.stream().filter(shard -> !shards.contains(shard)).findFirst().ifPresent(shards::add);
   }
 
   Set<Long> getLoadedShardIds() {

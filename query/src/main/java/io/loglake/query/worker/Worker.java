@@ -116,6 +116,13 @@ public final class Worker implements AutoCloseable {
         Protocol.PING, _ -> CompletableFuture.completedFuture(Json.encode(measureLoad())));
     server.registerCoalescingHandler(Protocol.RUN_TASK, this::runTask);
     server.registerHandler(
+        Protocol.PREFETCH_SHARD,
+        message -> {
+          ownership.requestPrefetch(
+              Protocol.readValue(ByteBuffer.wrap(message), Protocol.PrefetchRequest.class));
+          return CompletableFuture.completedFuture(new byte[0]);
+        });
+    server.registerHandler(
         Protocol.TAKE_LOAD,
         request ->
             CompletableFuture.completedFuture(

@@ -2,6 +2,8 @@ package io.loglake.query.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -13,6 +15,7 @@ import io.loglake.core.table.Shard;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.WorkerLoad;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -58,9 +61,16 @@ class RoutingTest {
   private final Set<String> unreachableIds = new HashSet<>();
   private final Set<String> loadingIds = new HashSet<>();
   private final Set<String> pingedIds = new HashSet<>();
+  private final SetMultimap<String, Long> requestedShardIdsByNode = HashMultimap.create();
   private final WorkerMonitor monitor =
       new WorkerMonitor(
-          (address, _, _, _) -> {
+          (address, method, message, _) -> {
+            if (method.equals(Protocol.PREFETCH_SHARD)) {
+              Protocol.PrefetchRequest request =
+                  Protocol.readValue(ByteBuffer.wrap(message), Protocol.PrefetchRequest.class);
+              requestedShardIdsByNode.put(address, request.shard().getId());
+              return CompletableFuture.completedFuture(new byte[0]);
+            }
             pingedIds.add(address);
             return unreachableIds.contains(address)
                 ? CompletableFuture.failedFuture(
@@ -114,20 +124,26 @@ class RoutingTest {
     }
 
     assertThat(countScans("n0")).isEqualTo(100);
+    assertThat(requestedShardIdsByNode.values()).isEmpty();
   }
 
   @Test
   void movesTheShardsOfAnOverloadedNodeToAColdStandbyOneByOne() {
     List<Long> movedCounts = new ArrayList<>();
-    for (int second = 1; second <= 60; second++) {
+    for (int second = 1; second <= 120; second++) {
       recordReply("n0", 5, 3, false, 0);
       recordReply("n1", 0.2, 1, false, 0);
+      recordReply("n2", 0.2, 1, false, 0);
       runRounds(5);
+      long warmShardCount = requestedShardIdsByNode.size();
       movedCounts.add(countScans("n1"));
+      assertThat(movedCounts.getLast()).isEqualTo(warmShardCount);
+      assertThat(requestedShardIdsByNode.size() - warmShardCount).isBetween(0L, 1L);
     }
     assertThat(movedCounts).isSorted().startsWith(0L, 0L).endsWith(100L);
     assertThat(movedCounts.get(7)).isZero();
-    assertThat(movedCounts.get(31)).isBetween(35L, 65L);
+    assertThat(movedCounts.get(31)).isBetween(18L, 23L);
+    assertThat(requestedShardIdsByNode.keySet()).containsExactly("n1");
   }
 
   @Test
@@ -184,14 +200,15 @@ class RoutingTest {
     recordDelayedReplies(60);
 
     assertThat(countScans("n0")).isEqualTo(100);
+    assertThat(requestedShardIdsByNode.values()).isEmpty();
   }
 
   @Test
-  void movesTheShardsOfADegradedNodeOneByOne() {
+  void movesAShardOfADegradedNodeAfterItsPrefetch() {
     recordDelayedReplies(32);
-    assertThat(countScans("n1")).isBetween(35L, 65L);
-    recordDelayedReplies(28);
-    assertThat(countScans("n1")).isEqualTo(100);
+    assertThat(countScans("n1")).isZero();
+    recordReply("n1", 1, 1, false, 0);
+    assertThat(countScans("n1")).isEqualTo(1);
   }
 
   @Test
@@ -298,6 +315,7 @@ class RoutingTest {
         .toList();
   }
 
+  /** The reply lists the shards that the node was asked to prefetch as warm. */
   private void recordReply(
       String nodeId,
       double backlogSeconds,
@@ -307,7 +325,7 @@ class RoutingTest {
     Set<Long> warmIds =
         isWarm
             ? ENTRIES.stream().map(entry -> entry.shard().getId()).collect(Collectors.toSet())
-            : Set.of();
+            : Set.copyOf(requestedShardIdsByNode.get(nodeId));
     WorkerLoad load =
         new WorkerLoad(
             (long) (backlogSeconds * SECOND_NANOS),

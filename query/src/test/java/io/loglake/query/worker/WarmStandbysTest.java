@@ -73,6 +73,33 @@ class WarmStandbysTest {
   }
 
   @Test
+  void loadsRequestedShardsOneAtATimeAndAdvertisesThemOnceLoaded() {
+    CANDIDATES.forEach(standbys::requestShard);
+    List<Shard> firstShards = updateWithoutCandidates(true, 0.9);
+    assertThat(firstShards).hasSize(1);
+    assertThat(updateWithoutCandidates(false, 0.92)).isEqualTo(firstShards);
+    assertThat(standbys.getLoadedShardIds()).isEmpty();
+
+    assertThat(updateWithoutCandidates(true, 0.94)).containsExactlyInAnyOrder(FIRST, SECOND);
+    assertThat(standbys.getLoadedShardIds()).containsExactly(firstShards.getFirst().getId());
+  }
+
+  @Test
+  void dropsAnUnusedShardWhenItsRequestExpires() {
+    standbys.requestShard(FIRST);
+    for (int round = 0; round < 15; round++) {
+      assertThat(updateWithoutCandidates(true, 0.9)).containsExactly(FIRST);
+    }
+    assertThat(updateWithoutCandidates(true, 0.9)).isEmpty();
+  }
+
+  @Test
+  void addsNoRequestedShardToAFullCache() {
+    standbys.requestShard(FIRST);
+    assertThat(updateWithoutCandidates(true, 1.01)).isEmpty();
+  }
+
+  @Test
   void usesOnlySpareMemory() {
     assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(true, 0, 0), 1))
         .isEmpty();
@@ -84,5 +111,10 @@ class WarmStandbysTest {
     assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(true, 0.98, 0.1), 1))
         .isEmpty();
     assertThat(standbys.getLoadedShardIds()).isEmpty();
+  }
+
+  private List<Shard> updateWithoutCandidates(boolean isWarm, double memoryShare) {
+    return standbys.updateShards(
+        List.of(), List.of(), new CacheState(isWarm, memoryShare, 0.04), 8);
   }
 }
