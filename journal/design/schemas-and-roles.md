@@ -18,7 +18,7 @@ Not merged. A tester who did not write it checked 087c5a29, once each, on a busy
 
 - Lint passes in all modules.
 - The upgrade check from e72d234 passes after a clean stop and after a kill, with one catalog node and one blob node.
-- Of 835 tests in 18 integration classes, 829 pass, 5 are skipped and 1 fails. `SchemasAndRolesTest`, `OpenTableTest` and `CatalogRestoreTest` pass. `ConsoleTest.aNewStatementReplacesTheRunningOne` fails, and was not repeated with or without this change.
+- Of 835 tests in 18 integration classes, 829 pass, 5 are skipped and 1 fails. `SchemasAndRolesTest`, `OpenTableTest` and `CatalogRestoreTest` pass. `ConsoleTest.aNewStatementReplacesTheRunningOne` fails because of this change: the preview now shows `FROM events`, and the test expects `FROM "events"`.
 - Not run: the full unit tests of `sql`, `catalog`, `server` and `iceberg`, and the other integration classes. The tester's own check of grants failed in its setup, so only the author's tests show enforcement.
 
 The 363 existing tests of the `sql` module passed before the author's last rebase.
