@@ -56,6 +56,15 @@ Each of these was found by reading, and failed work that did not need the file. 
 | Manifests had three replicas | A majority, at most 15 |
 | Reads that searched for a lost object held the client's budget of bytes in flight | Released after 200 ms |
 
+`BlobMinorityTest` later failed once in CI, on a quiet machine and without a stack trace. It did not fail again in repeated runs, so **the cause is inferred**.
+The first guess, a streamed scan, was wrong: the table is too small for that path. Reading found three ways to drop the only usable copy of cached rows, and `UnreachableFilesTest` shows each.
+
+| Cause | Change |
+|---|---|
+| A switch warmed the columns that were in use at the start of its round. The test's third query puts a column into use, just after a compaction and just before the kill. | The columns are read again before sets are published |
+| After a failed read, the output of a compaction counted as reachable if its footer was cached | The footer is read again |
+| That check omitted files that had shared a segment with an input, and must be loaded again. It also stopped substitution for all compactions of the next 20 s. | All files of the new sets are checked, and only those sets are published |
+
 ## Pace
 
 The signal is a catalog property, because writers and separate blob nodes run no scans. It uses Little's law rather than the latency of finished tasks, which says nothing in a cold start.

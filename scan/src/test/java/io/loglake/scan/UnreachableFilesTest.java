@@ -3,6 +3,8 @@ package io.loglake.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.cache.shard.ShardCache;
+import io.loglake.cache.shard.ShardMaintenance;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
@@ -18,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +83,62 @@ class UnreachableFilesTest {
                       WHOLE_TABLE))
           .hasMessageContaining("No replica");
     }
+  }
+
+  @Test
+  void keepsAColumnThatComesIntoUseWhileACompactedFileIsLoaded() throws InterruptedException {
+    long rowCount = appendRows(20);
+    table.service.setOwnedShards(table.getSnapshot(), WHOLE_TABLE, List.of());
+    countRows("page", List.of());
+    compactFiles(table.getSnapshot().files(), 1);
+    table.advanceClock(Duration.ofSeconds(10));
+    ShardCache shard =
+        table.service.getCache().getTable(table.getSnapshot()).getShard(WHOLE_TABLE.getFirst());
+    table.store.scanGate = new CompletableFuture<>();
+    CompletableFuture<Void> round =
+        CompletableFuture.runAsync(
+            new ShardMaintenance(shard)::maintainActiveShard, Thread::startVirtualThread);
+    assertThat(table.store.blockedReads.tryAcquire(2, TimeUnit.MINUTES)).isTrue();
+
+    IntStream.range(0, 3).forEach(_ -> countRows("page", List.of()));
+    table.store.scanGate.complete(null);
+    round.join();
+    makeFilesUnreachable();
+
+    assertThat(countRows("page", List.of())).isEqualTo(rowCount);
+  }
+
+  @Test
+  void keepsCachedInputsIfTheOutputBecomesUnreachableAfterItWasOpened() {
+    long rowCount = appendRows(20);
+    List<DataFile> inputs = List.of(compactFiles(table.getSnapshot().files(), 1));
+    countRows("page", List.of());
+    DataFile output = compactFiles(inputs, 2);
+    table.service.getCache().getTable(table.getSnapshot()).getReaders().openReader(output).join();
+    inputs.forEach(file -> table.store.unreachablePaths.add(file.path()));
+    makeFilesUnreachable();
+
+    assertThatThrownBy(() -> countRows("region", List.of())).hasMessageContaining("No replica");
+    assertThat(countRows("page", List.of())).isEqualTo(rowCount);
+  }
+
+  @Test
+  void keepsAnUnreachableFileThatIsCachedWithTheInputOfACompaction() {
+    long rowCount = appendRows(5) + appendRows(5);
+    List<DataFile> files =
+        table.getSnapshot().files().stream().map(file -> compactFiles(List.of(file), 1)).toList();
+    countRows("page", List.of());
+    compactFiles(List.of(files.getLast()), 2);
+    table.store.unreachablePaths.add(files.getFirst().path());
+
+    assertThatThrownBy(() -> countRows("region", List.of())).hasMessageContaining("No replica");
+    assertThat(countRows("page", List.of())).isEqualTo(rowCount);
+  }
+
+  private DataFile compactFiles(List<DataFile> inputs, int level) {
+    DataFile output = table.writeFile(level, table.readRows(inputs, WHOLE_TABLE.getFirst()));
+    table.commitChange(TableChange.Operation.COMPACT, List.of(output), inputs);
+    return output;
   }
 
   private long findFirstUserId() {

@@ -62,7 +62,6 @@ public final class ShardCache {
   private final Map<String, Integer> publishedCountByPath = new HashMap<>();
   private final Map<ViewKey, ShardView> views = new ConcurrentHashMap<>();
 
-  private long noSubstitutionUntilMillis;
   private CompactedCover compactedCover = CompactedCover.EMPTY;
   private final ScanHorizon horizon = new ScanHorizon();
 
@@ -244,23 +243,25 @@ public final class ShardCache {
   }
 
   /**
-   * Makes new views read the files of {@code snapshot} that {@code view} lacks, once these have
-   * been opened. If they are unreachable, the cached input of their compaction is the only usable
-   * copy.
+   * Makes new views read the file sets of {@code snapshot} that {@code view} lacks, if all their
+   * files are reachable. Otherwise the cached sets of {@code view} may be the only usable copy.
    */
   public CompletableFuture<Void> stopUsingReplacedFiles(ShardView view, TableSnapshot snapshot) {
-    Set<DataFile> cachedFiles = Set.copyOf(view.listFiles(_ -> true));
+    Set<FileSet> cachedSets = Set.copyOf(view.getFileSets());
+    List<FileSet> sets = getView(snapshot, false).getFileSets();
     return CompletableFuture.allOf(
-            getView(snapshot, false).listFiles(file -> !cachedFiles.contains(file)).stream()
-                .map(table.getReaders()::openReader)
+            sets.stream()
+                .filter(set -> !cachedSets.contains(set))
+                .flatMap(set -> set.files.stream())
+                .map(table.getReaders()::checkReachable)
                 .toArray(CompletableFuture[]::new))
-        .thenRun(this::suspendSubstitution)
+        .thenRun(() -> endSubstitution(sets))
         .exceptionally(_ -> null);
   }
 
-  private synchronized void suspendSubstitution() {
+  private synchronized void endSubstitution(List<FileSet> sets) {
     if (!isCompactedLoadFailing) {
-      noSubstitutionUntilMillis = table.getClock().millis() + RETIREMENT_MILLIS;
+      publishSets(sets);
       views.clear();
     }
   }
@@ -326,7 +327,7 @@ public final class ShardCache {
     List<DataFile> uncovered = compactedCover.findUncoveredFiles(files);
     List<FileSet> reusedSets = uncovered == null ? List.of() : compactedCover.sets;
     List<DataFile> otherFiles = uncovered == null ? files : uncovered;
-    if (key.allowsReplacedFiles && table.getClock().millis() >= noSubstitutionUntilMillis) {
+    if (key.allowsReplacedFiles) {
       view = createViewOfReplacedFiles(otherFiles, reusedSets);
     }
     if (view == null) {

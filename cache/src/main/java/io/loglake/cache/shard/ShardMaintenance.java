@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -54,8 +55,8 @@ public final class ShardMaintenance {
 
   private final ShardCache shard;
   private final TableCache table;
-  private final List<Column> columns;
   private final boolean isOwned;
+  private List<Column> columns;
 
   public ShardMaintenance(ShardCache shard) {
     this.shard = shard;
@@ -98,13 +99,9 @@ public final class ShardMaintenance {
     List<FileSet> sets = shard.getView(snapshot, false).getFileSets();
     List<FileSet> replacedSets = subtractSets(view.getFileSets(), sets);
     List<FileSet> newSets = subtractSets(sets, view.getFileSets());
-    // Rows that were not cached, as in most of a migrated table, need no load either.
-    List<FileSet> warmedSets =
-        newSets.stream()
-            .filter(set -> !set.isReadyForSwitch && !findCachedSources(set, replacedSets).isEmpty())
-            .toList();
+    List<FileSet> pendingSets = newSets.stream().filter(set -> !set.isReadyForSwitch).toList();
     try {
-      for (FileSet set : warmedSets) {
+      for (FileSet set : filterCachedSets(pendingSets, replacedSets)) {
         if (!tryAcquireBudget(List.of(set)) && !isSubstitutionEnding(newSets)) {
           return;
         }
@@ -116,13 +113,32 @@ public final class ShardMaintenance {
             });
         set.isReadyForSwitch = true;
       }
+      publishWarmSets(sets, () -> filterCachedSets(newSets, replacedSets));
     } catch (LogLakeException failure) {
       shard.isCompactedLoadFailing = true;
       throw failure;
     }
-    shard.publishSets(sets);
     shard.isCompactedLoadFailing = false;
     shard.lastSwitchMillis = table.getClock().millis();
+  }
+
+  /**
+   * Publishes {@code sets} once {@code warmedSets} also have the columns that came into use while
+   * they were built. Queries have loaded those only into the replaced sets.
+   */
+  private void publishWarmSets(List<FileSet> sets, Supplier<List<FileSet>> warmedSets) {
+    List<Column> warmedColumns;
+    do {
+      warmedColumns = columns;
+      listSegments(warmedSets.get()).forEach(segment -> warmSegment(segment, OWNED_SCORE));
+      columns = table.getColumnUsage().getColumnsInUse(table.getClock().millis());
+    } while (!warmedColumns.containsAll(columns));
+    shard.publishSets(sets);
+  }
+
+  /** Rows that were not cached, as in most of a migrated table, need no load either. */
+  private static List<FileSet> filterCachedSets(List<FileSet> newSets, List<FileSet> replacedSets) {
+    return newSets.stream().filter(set -> !findCachedSources(set, replacedSets).isEmpty()).toList();
   }
 
   private static List<FileSet> subtractSets(List<FileSet> sets, List<FileSet> removedSets) {
@@ -451,6 +467,6 @@ public final class ShardMaintenance {
       readers.forEach(SegmentReader::close);
     }
     buildIndexesInUse(inputs, merged);
-    shard.publishSets(List.of(merged));
+    publishWarmSets(List.of(merged), () -> List.of(merged));
   }
 }

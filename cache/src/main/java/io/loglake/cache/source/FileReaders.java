@@ -52,6 +52,11 @@ public final class FileReaders {
     return openFile(file).thenApply(OpenFile::reader);
   }
 
+  /** Fails if the footer of {@code file} cannot be read now, even if a reader is open. */
+  public CompletableFuture<Void> checkReachable(DataFile file) {
+    return DataFileReader.open(store, file, INDEX_PRIORITY).thenAccept(_ -> {});
+  }
+
   /**
    * Reads {@code columns} of a level-0 file for the ascending, disjoint {@code slice} into its
    * {@link PageCache}, once and in one request. Completes normally even if the read fails.
