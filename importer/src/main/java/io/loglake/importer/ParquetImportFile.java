@@ -221,7 +221,7 @@ final class ParquetImportFile implements ImportFile {
     }
   }
 
-  private SortedMap<String, String> getPartitionValues() {
+  private SortedMap<String, String> getPartitionValues() throws IOException {
     return HivePartitions.parseValues(Path.of(input.getName()));
   }
 

@@ -109,6 +109,32 @@ class ParquetImportTest {
   }
 
   @Test
+  void loadsAPartitionOnceThroughSymbolicLinks() throws Exception {
+    writeFile("table/id=1/part", "SELECT TIMESTAMP '2026-01-01' AS seen");
+    writeFile("archive/part", "SELECT 2 AS id");
+    Path root = directory.resolve("table");
+    Files.createSymbolicLink(root.resolve("id=2"), Path.of("../archive"));
+    Files.createSymbolicLink(root.resolve("latest"), Path.of("id=2"));
+    Path directoryLink = Files.createSymbolicLink(directory.resolve("first"), root.resolve("id=1"));
+    Path fileLink = Files.createSymbolicLink(directory.resolve("part"), Path.of("first/part"));
+
+    assertThat(importPath(cluster.catalog, root)).isEqualTo(new Result(2, 0, 1));
+    assertThat(importPath(cluster.catalog, directoryLink)).isEqualTo(new Result(0, 0, 1));
+    assertThat(importPath(cluster.catalog, fileLink)).isEqualTo(new Result(0, 0, 1));
+    cluster.assertIds(tableName, LongStream.of(1, 2));
+  }
+
+  @Test
+  void refusesASymbolicLinkWhoseTargetHasAnotherPartitionValue() throws Exception {
+    writeFile("day=1/part", "SELECT 1 AS id");
+    Files.createSymbolicLink(directory.resolve("day=latest"), Path.of("day=1"));
+
+    assertThatThrownBy(() -> importPath(cluster.catalog, directory))
+        .hasMessageContaining("has day=latest, but its target has day=1");
+    assertThat(cluster.getTable(tableName).getRowCount()).isZero();
+  }
+
+  @Test
   void loadsRejectedRowsOnceTheyAreValid() throws Exception {
     Path file =
         writeFile(

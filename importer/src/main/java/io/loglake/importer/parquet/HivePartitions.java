@@ -1,10 +1,11 @@
 package io.loglake.importer.parquet;
 
 import com.google.common.base.Utf8;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -21,14 +22,39 @@ public final class HivePartitions {
 
   private HivePartitions() {}
 
-  /** Returns the values by name. Of a repeated name, the innermost directory counts. */
-  public static SortedMap<String, String> parseValues(Path file) {
-    SortedMap<String, String> valuesByName = new TreeMap<>();
-    for (Path directory : Objects.requireNonNull(file.toAbsolutePath().normalize().getParent())) {
-      String[] parts = directory.toString().split("=", 2);
-      if (parts.length == 2 && !parts[0].isEmpty()) {
-        valuesByName.put(removeEscapes(parts[0]), removeEscapes(parts[1]));
-      }
+  /**
+   * Returns the values by name. Of a repeated name, the innermost directory counts. A symbolic link
+   * adds the values of its target, so that a file read through it keeps its values.
+   */
+  public static SortedMap<String, String> parseValues(Path file) throws IOException {
+    return collectValues(file.toAbsolutePath().normalize(), false);
+  }
+
+  private static SortedMap<String, String> collectValues(Path path, boolean isDirectory)
+      throws IOException {
+    Path parent = path.getParent();
+    if (parent == null) {
+      return new TreeMap<>();
+    }
+    if (path.endsWith("..")) {
+      return collectValues(path.toRealPath(), true);
+    }
+    SortedMap<String, String> valuesByName = collectValues(parent, true);
+    String[] parts = path.getFileName().toString().split("=", 2);
+    if (isDirectory && parts.length == 2 && !parts[0].isEmpty()) {
+      valuesByName.put(removeEscapes(parts[0]), removeEscapes(parts[1]));
+    }
+    if (Files.isSymbolicLink(path)) {
+      collectValues(parent.resolve(Files.readSymbolicLink(path)), isDirectory)
+          .forEach(
+              (name, targetValue) -> {
+                String linkValue = valuesByName.putIfAbsent(name, targetValue);
+                if (linkValue != null && !linkValue.equals(targetValue)) {
+                  throw new InvalidParquetException(
+                      "the symbolic link %s has %s=%s, but its target has %s=%s"
+                          .formatted(path, name, linkValue, name, targetValue));
+                }
+              });
     }
     return valuesByName;
   }
