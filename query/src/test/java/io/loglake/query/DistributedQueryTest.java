@@ -452,18 +452,24 @@ class DistributedQueryTest {
   void survivesTheLossOfAWorkerThatHoldsAnIntermediateResult(@TempDir Path directory)
       throws InterruptedException {
     try (TestCluster faultyCluster = createCluster(directory, 3, Map.of())) {
-      NettyRpcServer victim = faultyCluster.servers.getLast();
+      // A worker whose task loses to its hedge holds no output, so the victim cannot be fixed.
+      List<NettyRpcServer> workers = faultyCluster.servers.subList(1, 3);
       AtomicBoolean isStopped = new AtomicBoolean();
       faultyCluster.callObserver =
           (address, method) -> {
-            if (method.equals(Protocol.FETCH_OUTPUT)
-                && address.equals(victim.getAddress())
-                && !isStopped.getAndSet(true)) {
-              victim.close();
+            for (NettyRpcServer worker : workers) {
+              if (method.equals(Protocol.FETCH_OUTPUT)
+                  && address.equals(worker.getAddress())
+                  && !isStopped.getAndSet(true)) {
+                worker.close();
+              }
             }
           };
 
-      assertMatchesReference(faultyCluster, HIGH_CARDINALITY_QUERY);
+      // Hedges on the coordinator can replace the tasks of both workers.
+      for (int attempt = 0; attempt < 10 && !isStopped.get(); attempt++) {
+        assertMatchesReference(faultyCluster, HIGH_CARDINALITY_QUERY);
+      }
 
       assertThat(isStopped).isTrue();
       assertMatchesReference(
