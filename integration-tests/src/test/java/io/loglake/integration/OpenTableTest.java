@@ -97,7 +97,10 @@ class OpenTableTest {
         assert str(table.schema().find_type("seen")) == "timestamptz"
         assert table.scan(row_filter="seen = '2027-07-01T05:00:00.123-05:00'").to_arrow().num_rows == 18000
         assert filtered and read_rows(table.scan(row_filter="event_time >= '2027-01-15T10:00:00' AND name = 'né-7'")) == filtered
-        assert len(list(table.scan(row_filter="event_time > '2030-01-01T00:00:00'").plan_files())) < len(list(table.scan().plan_files()))
+        # Only the file with a NULL event_time has no bounds. A later merge may leave no other file.
+        appended = next(snapshot for snapshot in table.snapshots() if int(snapshot.summary["total-records"]) == 20001)
+        scan = table.scan(snapshot_id=appended.snapshot_id)
+        assert 1 == len(list(scan.filter("event_time > '2030-01-01T00:00:00'").plan_files())) < len(list(scan.plan_files()))
         earlier = next(snapshot for snapshot in table.snapshots() if int(snapshot.summary["total-records"]) > 0)
         sql.execute(f"SET snapshot_id = {earlier.snapshot_id}")
         expected_ids = sql.execute("SELECT id FROM open_events ORDER BY id").fetchall()
