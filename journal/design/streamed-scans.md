@@ -197,10 +197,16 @@ intervals, in every mode and for step times. A funnel's cohort is inlined as a l
 
 On dc1097c5, L5 answered in 11.3, 7.6 and 7.5 s, and 20 of 20 at once in 133 s. With `scan.streaming=always`, `RandomSchemaTest` passes, and `DistributedQueryTest` fails only its 16 assertions on the names of kernels.
 
+## Independent check
+
+About 3,700 generated queries on clusters of two and three query nodes matched DuckDB: aggregates, funnels, joins, windows and samples, with streaming and result reuse forced or automatic,
+and caches from 6 MiB. The tables had up to 1.2M rows, text, NULL and hot keys, NULL times and maps. Late rows, `DELETE` and schema changes came between rounds; canceled scans and killed or paused nodes during some.
+Resident memory, fairness and a real `OVERLOADED` were not checked. `StreamingPathTest` injects that error: a kernel emits nothing before it completes, so its restart repeats no rows.
+
 ## Remaining work
 
 - Partial funnel states, which hot keys in time stripes send if their bounds differ, keep every step event, as on the cached path.
-- A streamed scan fails if a file is unreachable, even if the cache has that file's rows. The restart after `OVERLOADED` has no test.
+- A streamed scan fails if a file is unreachable, even if the cache has that file's rows.
 - Each `DISTINCT` argument besides the key, and a session funnel's first pass, streams the files again.
 - A top list of very many groups sends them all, where the kernel sends bounds.
 - The engine hashes keys that arrive sorted, and copies each batch. Aggregating by runs of a key might halve the campaign reports.

@@ -2,6 +2,9 @@ package io.loglake.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
@@ -10,6 +13,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.memory.SimpleQueryContext;
 import io.loglake.engine.plan.AggregateCall;
@@ -21,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -150,6 +155,54 @@ class StreamingPathTest {
 
       assertThat(executePlan(table, createFunnel()).getCount(Counter.PATH_FUNNEL)).isOne();
     }
+  }
+
+  /** The kernel fails at successively later cancellation checks, until it completes. */
+  @Test
+  void restartsOverloadedKernelWithoutRepeatingRows(@TempDir Path directory) {
+    int middleBucket = BucketRange.ALL.end() / 2;
+    List<Shard> shards =
+        List.of(
+            Shard.of(new BucketRange(0, middleBucket)),
+            Shard.of(new BucketRange(middleBucket, BucketRange.ALL.end())));
+    try (TestTable table = new TestTable(SCHEMA, directory, Map.of("cache.segment_rows", "4000"))) {
+      for (int file = 0; file < 3; file++) {
+        appendRows(table, 8000, 500, file * 100_000L, 100_000, 3);
+      }
+      var snapshot = table.getSnapshot();
+      for (PlanNode plan : List.of(createLevels(), createFunnel(), createReport(0))) {
+        List<List<Object>> expectedRows =
+            table.execute(plan, snapshot, shards, new SimpleQueryContext(), StreamingPolicy.NEVER);
+        int failureIndex = 0;
+        SimpleQueryContext context;
+        do {
+          context = new SimpleQueryContext();
+          QueryContext failingContext = injectOverload(context, failureIndex);
+          assertThat(table.execute(plan, snapshot, shards, failingContext, StreamingPolicy.AUTO))
+              .containsExactlyInAnyOrderElementsOf(expectedRows);
+          assertThat(context.getReservedBytes()).isZero();
+          failureIndex += 1 + failureIndex / 3;
+        } while (context.getCount(Counter.PATH_STREAMED) > 0);
+        assertThat(failureIndex).isGreaterThan(shards.size());
+      }
+    }
+  }
+
+  /** Throws {@code OVERLOADED} at a kernel's cancellation check number {@code failureIndex}. */
+  private static QueryContext injectOverload(SimpleQueryContext context, int failureIndex) {
+    AtomicInteger checkCount = new AtomicInteger();
+    return Reflection.newProxy(
+        QueryContext.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("checkCanceled")
+              && context.getCount(Counter.PATH_FUNNEL) == 0
+              && context.getCount(Counter.PATH_AGGREGATE) == 0
+              && checkCount.getAndIncrement() == failureIndex) {
+            throw new LogLakeException(
+                ErrorCode.OVERLOADED, "Injected failure: failureIndex=" + failureIndex);
+          }
+          return method.invoke(context, arguments);
+        });
   }
 
   private static SimpleQueryContext executePlan(TestTable table, PlanNode plan) {
