@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Setting;
@@ -23,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An HTTP listener, with TLS if configured. A handler's exception becomes a JSON error response.
@@ -41,6 +43,8 @@ public final class HttpListener implements AutoCloseable {
   private final ExecutorService cpuBoundExecutor =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("http-handler-", 0).daemon().factory());
+  private final Set<String> pathPrefixes = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable HttpHandler rootHandler;
 
   /** Binds the port that {@code portSetting} names and serves. */
   public HttpListener(Settings settings, Setting<Integer> portSetting) {
@@ -71,6 +75,7 @@ public final class HttpListener implements AutoCloseable {
     if (sslContext != null) {
       ((HttpsServer) server).setHttpsConfigurator(new HttpsConfigurator(sslContext));
     }
+    server.createContext("/", this::serveRootContext);
     server.setExecutor(executor);
     server.start();
     long checkIntervalNanos = writeTimeout.toNanos() / CHECKS_PER_WRITE_TIMEOUT;
@@ -86,9 +91,13 @@ public final class HttpListener implements AutoCloseable {
     return server.getAddress();
   }
 
-  /** Serves every path that starts with {@code pathPrefix} and has no longer registered prefix. */
+  /**
+   * Serves every path that starts with {@code pathPrefix} and has no longer registered prefix. The
+   * prefix "/" must be the last one: until it is added, a path without a handler gets the status
+   * 503, because clients take 404 to mean that a table or file does not exist.
+   */
   public void addHandler(String pathPrefix, HttpHandler handler) {
-    server.createContext(pathPrefix, exchange -> serveRequest(exchange, handler));
+    addContext(pathPrefix, exchange -> serveRequest(exchange, handler));
   }
 
   /**
@@ -96,7 +105,7 @@ public final class HttpListener implements AutoCloseable {
    * handler that computes for long would delay all others, including {@code /health}.
    */
   public void addCpuBoundHandler(String pathPrefix, HttpHandler handler) {
-    server.createContext(
+    addContext(
         pathPrefix,
         exchange ->
             Futures.getChecked(
@@ -106,6 +115,31 @@ public final class HttpListener implements AutoCloseable {
                       return exchange;
                     }),
                 IOException.class));
+  }
+
+  private void addContext(String pathPrefix, HttpHandler handler) {
+    if (pathPrefix.equals("/")) {
+      rootHandler = handler;
+    } else {
+      pathPrefixes.add(pathPrefix);
+      server.createContext(pathPrefix, handler);
+    }
+  }
+
+  private void serveRootContext(HttpExchange exchange) throws IOException {
+    HttpHandler handler = rootHandler;
+    // The server may have chosen this context just before the path's own was added.
+    if (handler == null
+        || pathPrefixes.stream().anyMatch(exchange.getRequestURI().getPath()::startsWith)) {
+      serveRequest(
+          exchange,
+          _ -> {
+            throw new LogLakeException(
+                ErrorCode.UNAVAILABLE, "The node is starting, or does not have the role query");
+          });
+    } else {
+      handler.handle(exchange);
+    }
   }
 
   private void serveRequest(HttpExchange exchange, HttpHandler handler) throws IOException {

@@ -11,6 +11,10 @@ import io.loglake.server.config.ServerSettings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +53,34 @@ class HttpListenerTest {
     socket.connect(listener.getAddress());
     socket.getOutputStream().write("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
     return socket;
+  }
+
+  @Test
+  void answersUnavailableUntilTheRootHandlerIsAdded() throws Exception {
+    try (HttpListener listener =
+        new HttpListener(new Settings(Map.of("http.port", "0")), ServerSettings.HTTP_PORT)) {
+      listener.addHandler("/health", exchange -> HttpResponses.sendText(exchange, 200, "ok"));
+      assertThat(requestStatus(listener, "/health")).isEqualTo(200);
+      assertThat(requestStatus(listener, "/iceberg/v1/config")).isEqualTo(503);
+      assertThat(requestStatus(listener, "/")).isEqualTo(503);
+
+      listener.addCpuBoundHandler(
+          "/iceberg/", exchange -> HttpResponses.sendText(exchange, 200, ""));
+      listener.addHandler("/", new ConsoleAssets());
+
+      assertThat(requestStatus(listener, "/iceberg/v1/config")).isEqualTo(200);
+      assertThat(requestStatus(listener, "/")).isEqualTo(200);
+      assertThat(requestStatus(listener, "/unknown")).isEqualTo(404);
+    }
+  }
+
+  private static int requestStatus(HttpListener listener, String path) throws Exception {
+    URI uri = URI.create("http://127.0.0.1:" + listener.getAddress().getPort() + path);
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client
+          .send(HttpRequest.newBuilder(uri).build(), BodyHandlers.discarding())
+          .statusCode();
+    }
   }
 
   @Test
