@@ -230,8 +230,8 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
   }
 
   @Override
-  public List<String> explainQuery(Request request) {
-    return coordinator.explainQuery(request);
+  public List<String> explainQuery(Request request, boolean showsConstants) {
+    return coordinator.explainQuery(request, showsConstants);
   }
 
   private void pingPeers() {

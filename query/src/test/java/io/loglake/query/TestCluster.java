@@ -397,7 +397,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
-    public List<String> explainQuery(Request request) {
+    public List<String> explainQuery(Request request, boolean showsConstants) {
       return List.of();
     }
   }

@@ -42,8 +42,8 @@ final class MeteredPlanExecutor implements PlanExecutor {
   }
 
   @Override
-  public List<String> explainQuery(Request request) {
-    return executor.explainQuery(request);
+  public List<String> explainQuery(Request request, boolean showsConstants) {
+    return executor.explainQuery(request, showsConstants);
   }
 
   private void recordDuration(Timer.Sample sample, String sqlState) {

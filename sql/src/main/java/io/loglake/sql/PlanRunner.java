@@ -15,6 +15,7 @@ import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.sql.binder.SubplanRunner;
+import io.loglake.sql.plan.ErrorRedaction;
 import io.loglake.sql.plan.QueryPlan;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ final class PlanRunner implements SubplanRunner, AutoCloseable {
   private final List<PlanExecutor.Execution> executions = new CopyOnWriteArrayList<>();
   private final AtomicLong reservedBytes = new AtomicLong();
   private volatile @Nullable LogLakeException cancellationCause;
+  private boolean hasOpenedPlan;
 
   PlanRunner(SqlService service, StatementEnvironment environment, String queryId) {
     this.service = service;
@@ -72,7 +75,9 @@ final class PlanRunner implements SubplanRunner, AutoCloseable {
 
   @Override
   public BatchStream openPlan(QueryPlan plan) {
-    return openNode(plan.root(), plan, new HashMap<>());
+    hasOpenedPlan = true;
+    Supplier<BatchStream> opener = () -> openNode(plan.root(), plan, new HashMap<>());
+    return plan.readsHiddenValues() ? ErrorRedaction.openRedacted(opener) : opener.get();
   }
 
   Literal evaluateScalar(QueryPlan plan) {
@@ -98,10 +103,15 @@ final class PlanRunner implements SubplanRunner, AutoCloseable {
   }
 
   private List<String> explainNode(PlanNode node, QueryPlan plan) {
+    // The result of a subquery that ran during binding is a constant of the plan, or folded into
+    // one.
+    boolean showsConstants = !(plan.readsHiddenValues() && hasOpenedPlan);
     return readsTable(node)
         ? service
             .getExecutor()
-            .explainQuery(createRequest(node, Collections.nCopies(plan.inputs().size(), List.of())))
+            .explainQuery(
+                createRequest(node, Collections.nCopies(plan.inputs().size(), List.of())),
+                showsConstants)
         : PlanText.formatPlan(node);
   }
 

@@ -83,7 +83,7 @@ final class PlannerWarmUp implements PlanExecutor {
   }
 
   @Override
-  public List<String> explainQuery(Request request) {
+  public List<String> explainQuery(Request request, boolean showsConstants) {
     return List.of();
   }
 }

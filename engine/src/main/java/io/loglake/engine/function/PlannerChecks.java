@@ -37,6 +37,17 @@ public final class PlannerChecks {
     return code == ErrorCode.CARDINALITY_VIOLATION || code.getSqlState().startsWith("22");
   }
 
+  /**
+   * Returns whether an expression can raise {@code code} for one value and not for another, unlike
+   * a failure of a node or a lack of resources.
+   */
+  public static boolean isEvaluationError(ErrorCode code) {
+    return isDataError(code)
+        || code == ErrorCode.FEATURE_NOT_SUPPORTED
+        || code == ErrorCode.PROGRAM_LIMIT_EXCEEDED
+        || (code.getSqlState().startsWith("42") && code != ErrorCode.INSUFFICIENT_PRIVILEGE);
+  }
+
   static void register(ScalarRegistry registry) {
     // The second argument is a column, so that the call is evaluated only if a row reaches it.
     registry.addGeneric(

@@ -18,11 +18,14 @@ import java.util.stream.Collectors;
 public final class StagePrinter {
   private final List<Stage> stages = new ArrayList<>();
   private final List<String> lines = new ArrayList<>();
+  private final boolean showsConstants;
 
-  private StagePrinter() {}
+  private StagePrinter(boolean showsConstants) {
+    this.showsConstants = showsConstants;
+  }
 
-  public static List<String> formatStages(Stage root) {
-    StagePrinter printer = new StagePrinter();
+  public static List<String> formatStages(Stage root, boolean showsConstants) {
+    StagePrinter printer = new StagePrinter(showsConstants);
     printer.getStageNumber(root);
     for (int index = 0; index < printer.stages.size(); index++) {
       Stage stage = printer.stages.get(index);
@@ -70,8 +73,7 @@ public final class StagePrinter {
                   formatInput(Objects.requireNonNull(stage.getInputs().get(input.inputId())));
               case PlanNode.Filter filter -> "Filter " + formatExpression(filter.predicate());
               case PlanNode.Project project ->
-                  "Project "
-                      + project.expressions().stream().map(StagePrinter::formatExpression).toList();
+                  "Project " + project.expressions().stream().map(this::formatExpression).toList();
               case PlanNode.Aggregate aggregate ->
                   "Aggregate by " + aggregate.groupColumns() + " " + formatCalls(aggregate.calls());
               case PlanNode.Sort sort ->
@@ -79,7 +81,7 @@ public final class StagePrinter {
                       + sort.keys().stream()
                           .map(key -> "#" + key.column() + (key.descending() ? " DESC" : ""))
                           .toList()
-                      + (sort.limit() < 0 ? "" : " limit " + sort.limit());
+                      + (sort.limit() < 0 ? "" : " limit " + (showsConstants ? sort.limit() : "?"));
               case PlanNode.Join join ->
                   "Join " + join.type() + " " + join.leftKeys() + " = " + join.rightKeys();
               case PlanNode.Window window ->
@@ -113,15 +115,16 @@ public final class StagePrinter {
         .toList();
   }
 
-  private static String formatExpression(Expression expression) {
+  private String formatExpression(Expression expression) {
     return switch (expression) {
       case Expression.ColumnReference reference -> "#" + reference.index();
+      case Expression.Literal _ when !showsConstants -> "?";
       case Expression.Literal(Object value, DataType type) ->
           value == null ? "NULL" : "'" + ValueText.format(value, type) + "'";
       case Expression.Call call ->
           call.function()
               + call.arguments().stream()
-                  .map(StagePrinter::formatExpression)
+                  .map(this::formatExpression)
                   .collect(Collectors.joining(", ", "(", ")"));
     };
   }

@@ -6,12 +6,12 @@ import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Shard;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
-import io.loglake.engine.function.PlannerChecks;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.scan.task.KernelDeclinedException;
 import io.loglake.scan.task.ScanScope;
+import io.loglake.scan.task.ScanTask;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -105,10 +105,8 @@ final class SliceStream implements BatchStream {
   private void recordFailure(LogLakeException failure) {
     scope.context().checkCanceled();
     ErrorCode code = failure.getErrorCode();
-    if (PlannerChecks.isDataError(code) || code == ErrorCode.FEATURE_NOT_SUPPORTED) {
-      scope.context().addCount(Counter.DECLINED_DATA_ERROR, 1);
-    } else if (code == ErrorCode.OUT_OF_MEMORY || code == ErrorCode.PROGRAM_LIMIT_EXCEEDED) {
-      scope.context().addCount(Counter.DECLINED_MEMORY, 1);
+    if (ScanTask.findDeclineReason(failure) instanceof Counter reason) {
+      scope.context().addCount(reason, 1);
     } else if (code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE) {
       // The other paths pin one segment at a time, and can do without some unreadable files.
       endBucket = shard.buckets().end();

@@ -20,7 +20,7 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
-import io.loglake.engine.memory.BatchTooLargeException;
+import io.loglake.engine.function.PlannerChecks;
 import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.plan.Expression;
@@ -295,12 +295,8 @@ public final class ScanTask implements ReadContext {
       } catch (KernelDeclinedException declined) {
         reason = declined.getReason();
       } catch (LogLakeException failure) {
-        if (failure.getErrorCode().getSqlState().startsWith("22")) {
-          reason = Counter.DECLINED_DATA_ERROR;
-        } else if (failure.getErrorCode() == ErrorCode.OUT_OF_MEMORY
-            || failure instanceof BatchTooLargeException) {
-          reason = Counter.DECLINED_MEMORY;
-        } else if (!recoverFrom(failure)) {
+        reason = findDeclineReason(failure);
+        if (reason == null && !recoverFrom(failure)) {
           throw failure;
         }
       } catch (ArithmeticException _) {
@@ -309,6 +305,15 @@ public final class ScanTask implements ReadContext {
     }
     context.addCount(reason, 1);
     return null;
+  }
+
+  /** Returns why the engine may avoid a kernel's {@code failure}, or null if it cannot. */
+  public static @Nullable Counter findDeclineReason(LogLakeException failure) {
+    ErrorCode code = failure.getErrorCode();
+    if (code == ErrorCode.OUT_OF_MEMORY || code == ErrorCode.PROGRAM_LIMIT_EXCEEDED) {
+      return Counter.DECLINED_MEMORY;
+    }
+    return PlannerChecks.isEvaluationError(code) ? Counter.DECLINED_DATA_ERROR : null;
   }
 
   /**

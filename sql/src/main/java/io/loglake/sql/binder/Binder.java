@@ -31,6 +31,7 @@ public final class Binder {
   private @Nullable RelationResolver viewResolver;
   private int depth;
   private boolean setsParameter;
+  private boolean hasEvaluatedSubquery;
 
   /**
    * {@code parameterValues} is null when the statement is only being described. A null parameter
@@ -91,6 +92,15 @@ public final class Binder {
     } finally {
       viewResolver = outerResolver;
     }
+  }
+
+  /** Records that stored values may be constants of the bound query from now on. */
+  void recordSubqueryEvaluation() {
+    hasEvaluatedSubquery = true;
+  }
+
+  boolean hasEvaluatedSubquery() {
+    return hasEvaluatedSubquery;
   }
 
   BindEnvironment getEnvironment() {

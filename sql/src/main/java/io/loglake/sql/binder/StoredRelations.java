@@ -16,6 +16,7 @@ import io.loglake.sql.binder.ViewDefinition.ViewColumn;
 import io.loglake.sql.parser.SqlException;
 import io.loglake.sql.parser.StatementParser;
 import io.loglake.sql.plan.DeclaredTypes;
+import io.loglake.sql.plan.ErrorRedaction;
 import io.loglake.sql.plan.Relation;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -42,10 +43,7 @@ record StoredRelations(Binder binder, BindEnvironment environment) implements Re
         .map(
             view -> {
               checkPrivilege(environment.canReadView(view.viewId()), "view", name);
-              BoundTable bound = bindView(view);
-              return canReadAllTables(view)
-                  ? bound
-                  : new BoundTable(Relation.Sort.createBarrier(bound.relation()), bound.fields());
+              return canReadAllTables(view) ? bindView(view) : bindBehindBarrier(view);
             });
   }
 
@@ -124,6 +122,15 @@ record StoredRelations(Binder binder, BindEnvironment environment) implements Re
     TableSchema schema = definition.schema();
     return new BoundTable(
         rows, fields, rows.listOutputs().get(schema.getColumnIndex(schema.bucketFieldId())));
+  }
+
+  private BoundTable bindBehindBarrier(ViewDefinition view) {
+    try {
+      BoundTable bound = bindView(view);
+      return new BoundTable(Relation.Sort.createBarrier(bound.relation()), bound.fields());
+    } catch (RuntimeException failure) {
+      throw binder.hasEvaluatedSubquery() ? ErrorRedaction.redactFailure(failure) : failure;
+    }
   }
 
   private BoundTable bindView(ViewDefinition view) {

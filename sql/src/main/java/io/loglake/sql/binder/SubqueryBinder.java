@@ -123,6 +123,7 @@ final class SubqueryBinder {
   private Optional<? extends Expression> evaluateScalar(Relation relation, ColumnReference result) {
     try {
       Binder binder = expressions.binder();
+      binder.recordSubqueryEvaluation();
       return binder
           .getEnvironment()
           .evaluateScalar(

@@ -7,7 +7,9 @@ import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,33 @@ public final class EvaluationErrors {
   public static boolean canFail(Expression expression) {
     return expression instanceof Call call
         && (!isTotal(call) || call.arguments().stream().anyMatch(EvaluationErrors::canFail));
+  }
+
+  /**
+   * Returns the ids of the columns in {@code relation} whose definitions can fail, directly or
+   * through other columns. A predicate that moves below such a definition evaluates it.
+   */
+  static BitSet findFallibleColumns(Relation relation) {
+    BitSet ids = new BitSet();
+    relation.getInputs().forEach(input -> ids.or(findFallibleColumns(input)));
+    List<Map<ColumnReference, Expression>> branches =
+        switch (relation) {
+          case Relation.Extend extend -> List.of(extend.definitions());
+          case Relation.Union union ->
+              union.projections().stream()
+                  .map(projection -> ScalarExpressions.zipColumns(union.outputs(), projection))
+                  .toList();
+          default -> List.of();
+        };
+    for (Map<ColumnReference, Expression> definitions : branches) {
+      definitions.forEach(
+          (column, definition) -> {
+            if (canFail(definition) || ScalarExpressions.readsAny(definition, ids)) {
+              ids.set(column.index());
+            }
+          });
+    }
+    return ids;
   }
 
   /** Returns whether {@code expression} fails if a scalar subquery has several rows. */

@@ -92,13 +92,20 @@ public final class PlanBuilder {
 
   /** Optimizes {@code relation} and returns the plan that outputs {@code outputs}. */
   public static QueryPlan buildPlan(Relation relation, List<? extends Expression> outputs) {
+    return relation.containsOperator(
+            operator -> operator instanceof Relation.Sort sort && sort.isBarrier())
+        ? ErrorRedaction.runRedacted(() -> buildPlan(relation, outputs, true))
+        : buildPlan(relation, outputs, false);
+  }
 
+  private static QueryPlan buildPlan(
+      Relation relation, List<? extends Expression> outputs, boolean readsHiddenValues) {
     PlanBuilder builder = new PlanBuilder();
     PlanNode root =
         builder.buildProjection(
             builder.pushdown.rewritePlan(SharedRelations.shareRepeatedRelations(relation, outputs)),
             outputs);
-    return new QueryPlan(UnusedSorts.removeSorts(root), builder.inputs);
+    return new QueryPlan(UnusedSorts.removeSorts(root), builder.inputs, readsHiddenValues);
   }
 
   private PlanNode buildProjection(Relation relation, List<? extends Expression> outputs) {

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -152,17 +153,18 @@ final class PredicatePushdown {
 
   /** Removes the barrier unless a conjunct could fail on a row that the input excludes. */
   private Relation pushThroughBarrier(Sort barrier, List<Expression> conjuncts) {
-    List<Expression> fallible = conjuncts.stream().filter(EvaluationErrors::canFail).toList();
+    BitSet fallibleIds = EvaluationErrors.findFallibleColumns(barrier.input());
+    Predicate<Expression> canFail =
+        conjunct ->
+            EvaluationErrors.canFail(conjunct) || ScalarExpressions.readsAny(conjunct, fallibleIds);
+    List<Expression> fallible = conjuncts.stream().filter(canFail).toList();
     if (fallible.isEmpty() || !canExcludeRows(barrier.input())) {
       return pushPredicates(barrier.input(), conjuncts);
     }
     Relation guarded = addGuardedPredicate(barrier.input(), Predicates.createAnd(fallible));
     return guarded != null
-        ? pushPredicates(
-            guarded,
-            conjuncts.stream().filter(conjunct -> !EvaluationErrors.canFail(conjunct)).toList())
-        : pushThrough(
-            barrier, conjuncts, conjunct -> EvaluationErrors.canFail(conjunct) ? null : conjunct);
+        ? pushPredicates(guarded, conjuncts.stream().filter(canFail.negate()).toList())
+        : pushThrough(barrier, conjuncts, conjunct -> canFail.test(conjunct) ? null : conjunct);
   }
 
   /**

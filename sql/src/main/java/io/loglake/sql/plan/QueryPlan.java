@@ -5,8 +5,13 @@ import io.loglake.engine.plan.PlanNode;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** An executable plan. {@code inputs} describes each {@code PlanNode.Input}, indexed by its id. */
-public record QueryPlan(PlanNode root, List<Input> inputs) {
+/**
+ * An executable plan.
+ *
+ * @param inputs describes each {@code PlanNode.Input}, indexed by its id
+ * @param readsHiddenValues whether it reads a view of tables that the user may not read
+ */
+public record QueryPlan(PlanNode root, List<Input> inputs, boolean readsHiddenValues) {
   /** The origin of an input's rows. */
   public sealed interface Input {}
 

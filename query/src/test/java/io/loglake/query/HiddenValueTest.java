@@ -1,0 +1,240 @@
+package io.loglake.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.core.LogLakeException;
+import io.loglake.core.config.Settings;
+import io.loglake.core.storage.MemoryObjectStore;
+import io.loglake.core.table.Column;
+import io.loglake.core.vector.Vectors;
+import io.loglake.sql.SqlService;
+import io.loglake.sql.SqlSession;
+import io.loglake.sql.parser.SqlException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Stores marked values in the rows and columns that views hide and in an ungranted table, and
+ * searches everything that a restricted user receives for them. Whether a statement fails shows a
+ * hidden value too, so each must also answer as it does without the hidden rows. The system
+ * properties {@code hidden.*} select a longer run.
+ */
+class HiddenValueTest {
+  private static final String MARK = "zq7";
+  private static final int STATEMENT_COUNT = Integer.getInteger("hidden.statementCount", 12);
+  private static final long SEED_OFFSET = Long.getLong("hidden.seedOffset", 0);
+
+  /** Indexes, derived columns and reused results start at the third use. */
+  private static final int REPETITION_COUNT = 4;
+
+  private static final int FILE_ROW_COUNT = 1500;
+
+  @TempDir Path directory;
+  private final TestCluster cluster = new TestCluster();
+  private final Set<String> failures = new LinkedHashSet<>();
+  private final List<String> planLines = new ArrayList<>();
+  private SqlSession admin;
+  private SqlSession partner;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, scan.streaming, never, aggregate kernel",
+    "2, scan.result_reuse, always, stored partial results",
+    "3, scan.streaming, always, stream"
+  })
+  void answersAsWithoutTheHiddenRows(long seed, String key, String value, String expectedPath) {
+    startCluster(seed + SEED_OFFSET, key, value);
+    ViewStatements statements = new ViewStatements(seed + SEED_OFFSET);
+    for (int index = 0; index < ViewStatements.VIEW_QUERIES.size(); index++) {
+      String view = createView(index, ViewStatements.VIEW_QUERIES.get(index));
+      for (int count = 0; count < STATEMENT_COUNT; count++) {
+        compareStatement(statements.drawStatement(), view, REPETITION_COUNT);
+      }
+    }
+    // A funnel builds each index at random, in few of its runs.
+    ViewStatements.listFunnels().forEach(funnel -> compareStatement(funnel, "view_0", 20));
+    searchSystemTables();
+
+    assertThat(failures).isEmpty();
+    assertThat(planLines).anyMatch(line -> line.startsWith("[Path") && line.contains(expectedPath));
+  }
+
+  @Test
+  void omitsHiddenValuesFromTheErrorsOfAView() {
+    startCluster(1, "scan.streaming", "auto");
+    for (int index = 0; index < ViewStatements.FAILING_VIEW_QUERIES.size(); index++) {
+      String view = createView(index, ViewStatements.FAILING_VIEW_QUERIES.get(index));
+      assertThat(runStatement(admin, "TABLE " + view).toString()).as(view).contains("ERROR", MARK);
+      for (String statement :
+          List.of(
+              "TABLE %s",
+              "SELECT (SELECT max(amount) FROM %s)",
+              "SELECT CASE WHEN random() > 2 THEN (SELECT max(amount) FROM %s) END",
+              "SELECT * FROM %s WHERE random() > 2 AND amount > 0")) {
+        for (String prefix : List.of("", "EXPLAIN ", "EXPLAIN ANALYZE ")) {
+          runRestricted(prefix + statement.formatted(view));
+        }
+      }
+      assertThat(runRestricted("TABLE " + view).getFirst())
+          .isEqualTo(runStatement(admin, "TABLE " + view).getFirst());
+    }
+    searchSystemTables();
+
+    assertThat(failures).isEmpty();
+  }
+
+  private void startCluster(long seed, String key, String value) {
+    SqlSession session = cluster.openSession();
+    for (String table : List.of("events", "visible_events")) {
+      TestCluster.runStatement(
+          session,
+          "CREATE TABLE "
+              + table
+              + " (user_id BIGINT, event_time TIMESTAMP(3), row_id BIGINT, tenant TEXT, step INTEGER,"
+              + " code TEXT, day_text TEXT, divisor INTEGER, note TEXT)"
+              + " WITH (time_column = 'event_time', bucket_by = 'user_id')");
+    }
+    Random random = new Random(seed);
+    for (int fileIndex = 0; fileIndex < 3; fileIndex++) {
+      List<Map<String, Object>> rows = new ArrayList<>();
+      while (rows.size() < FILE_ROW_COUNT) {
+        rows.add(createEvent(random, (long) fileIndex * FILE_ROW_COUNT + rows.size()));
+      }
+      appendRows("events", rows);
+      appendRows(
+          "visible_events", rows.stream().filter(row -> row.get("tenant").equals("a")).toList());
+      if (fileIndex == 1) {
+        cluster.compactFiles("events", 2);
+      }
+    }
+    TestCluster.runStatement(session, "CREATE TABLE tenants (tenant TEXT, salt TEXT)");
+    appendRows("tenants", List.of(Map.of("tenant", "a", "salt", MARK + "-salt")));
+    cluster.startNodes(
+        directory,
+        2,
+        Map.of(key, value, "cache.segment_rows", "1000", "query.min_shard_rows", "1500"));
+    SqlService service =
+        new SqlService(
+            cluster.catalog,
+            cluster.services.getFirst(),
+            new MemoryObjectStore(),
+            Settings.DEFAULTS);
+    admin = service.openSession("admin", Map.of());
+    TestCluster.runStatement(admin, "CREATE USER partner PASSWORD 'secret' ROLE restricted");
+    TestCluster.runStatement(
+        admin,
+        "CREATE VIEW reference AS SELECT " + ViewStatements.OUTPUTS + " FROM visible_events");
+    partner = service.openSession("partner", Map.of());
+  }
+
+  private static Map<String, Object> createEvent(Random random, long rowId) {
+    boolean isVisible = random.nextInt(5) > 0;
+    String hiddenDay = List.of(MARK, "1/2/3 " + MARK).get(random.nextInt(20) == 0 ? 0 : 1);
+    return Map.of(
+        "user_id",
+        (long) random.nextInt(60),
+        "event_time",
+        1_700_000_000_000L + rowId * 1000,
+        "row_id",
+        rowId,
+        "tenant",
+        isVisible ? "a" : "b",
+        "step",
+        (long) random.nextInt(4),
+        "code",
+        isVisible ? "%010d".formatted(random.nextInt(40)) : MARK + random.nextInt(9),
+        "day_text",
+        isVisible ? "2026-01-0" + random.nextInt(1, 10) : hiddenDay,
+        "divisor",
+        isVisible ? (long) random.nextInt(1, 7) : 0L,
+        "note",
+        MARK + "-note-" + random.nextInt(9));
+  }
+
+  private void appendRows(String tableName, List<Map<String, Object>> rows) {
+    List<Column> columns = cluster.getTable(tableName).schema().columns();
+    cluster.appendFile(
+        tableName,
+        Vectors.createBatch(
+            columns.stream().map(Column::type).toList(),
+            rows.stream()
+                .map(
+                    row ->
+                        columns.stream()
+                            .map(column -> row.getOrDefault(column.name(), 0L))
+                            .toList())
+                .toList()));
+  }
+
+  private String createView(int index, String query) {
+    String view = "view_" + index;
+    TestCluster.runStatement(admin, "CREATE VIEW " + view + " AS " + query);
+    TestCluster.runStatement(admin, "GRANT SELECT ON " + view + " TO partner");
+    return view;
+  }
+
+  private void compareStatement(String statement, String view, int repetitionCount) {
+    List<String> expected =
+        TestCluster.runStatement(
+            cluster.openReferenceSession(),
+            statement.replace(ViewStatements.RELATION, "reference"));
+    String sql = statement.replace(ViewStatements.RELATION, view);
+    for (int repetition = 0; repetition < repetitionCount; repetition++) {
+      List<String> actual = runRestricted(sql);
+      if (!actual.equals(expected)) {
+        failures.add("%s returns %s".formatted(sql, actual.subList(0, Math.min(2, actual.size()))));
+      }
+    }
+    runRestricted("EXPLAIN " + sql);
+    planLines.addAll(runRestricted("EXPLAIN ANALYZE " + sql));
+  }
+
+  private void searchSystemTables() {
+    List<String> relations =
+        TestCluster.runStatement(
+            admin,
+            "SELECT table_schema || '.' || table_name FROM information_schema.tables"
+                + " WHERE table_schema = 'system'");
+    assertThat(relations).contains("[system.queries]");
+    relations.forEach(name -> runRestricted("TABLE " + name.substring(1, name.length() - 1)));
+  }
+
+  private List<String> runRestricted(String sql) {
+    List<String> lines = runStatement(partner, sql);
+    List<String> notices = partner.takeNotices();
+    if ((lines + " " + notices).contains(MARK)) {
+      failures.add(
+          "%s shows %s"
+              .formatted(sql, lines.stream().filter(line -> line.contains(MARK)).findFirst()));
+    }
+    return lines;
+  }
+
+  /** Returns the rows, or the code and the text of the error. */
+  private static List<String> runStatement(SqlSession session, String sql) {
+    try {
+      return TestCluster.runStatement(session, sql);
+    } catch (LogLakeException failure) {
+      return List.of(
+          "ERROR " + failure.getErrorCode(),
+          failure.getMessage() + (failure instanceof SqlException error ? error.getHint() : ""));
+    } finally {
+      session.finishRequest();
+    }
+  }
+}
