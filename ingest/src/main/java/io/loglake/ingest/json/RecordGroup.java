@@ -81,7 +81,8 @@ final class RecordGroup {
 
   /** Returns the index of the first record with an invalid value, or {@code end}. */
   private int readField(FieldNames.Field field, int start, int end, int rowShift) {
-    ColumnBuffer column = field.column;
+    // The specialized loops fill one column.
+    ColumnBuffer column = field.paths == null ? field.column : null;
     for (int index = start; index < end; index++) {
       if (column != null && column.maxLiteral >= 0) {
         index = readIntegers(field, column, index, end, rowShift);
