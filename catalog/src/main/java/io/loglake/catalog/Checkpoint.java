@@ -6,6 +6,7 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,11 @@ public record Checkpoint(
                 column ->
                     Hashing.murmur3_128()
                         .hashUnencodedChars(
-                            column.fieldId() + ":" + column.name() + column.formerNames())
+                            column.fieldId()
+                                + ":"
+                                + column.name()
+                                + column.formerNames()
+                                + Objects.toString(column.aliases(), ""))
                         .asLong())
             .sum();
     return (changeHash >>> 2)

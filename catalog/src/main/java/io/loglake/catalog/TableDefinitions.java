@@ -5,6 +5,7 @@ import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.ColumnNames;
 import io.loglake.core.table.FieldPath;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
@@ -135,6 +136,7 @@ public final class TableDefinitions {
             column.isSmallint(),
             column.path(),
             column.formerNames(),
+            column.aliases(),
             false));
   }
 
@@ -167,6 +169,7 @@ public final class TableDefinitions {
                     column.isSmallint(),
                     column.path(),
                     formerNames,
+                    column.aliases(),
                     false))
             .schema();
     Map<String, String> options = new TreeMap<>(table.options());
@@ -212,7 +215,15 @@ public final class TableDefinitions {
             column.isSmallint(),
             null,
             List.of(),
+            null,
             true));
+  }
+
+  /** Completes {@code newTable}, the result of one ADD, RENAME or DROP COLUMN. */
+  public static TableDefinition assignAliases(TableDefinition oldTable, TableDefinition newTable) {
+    return replaceColumns(
+        newTable,
+        ColumnNames.assignAliases(oldTable.schema().columns(), newTable.schema().columns()));
   }
 
   private static Map<String, List<Integer>> listFieldIdsByOption(TableSchema schema) {
@@ -316,6 +327,7 @@ public final class TableDefinitions {
             definition.isSmallint(),
             path == null ? null : FieldPath.addRoot(path),
             List.of(),
+            null,
             false));
   }
 

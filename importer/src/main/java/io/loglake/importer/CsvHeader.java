@@ -3,6 +3,7 @@ package io.loglake.importer;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.ColumnNames;
 import io.loglake.core.type.TypeKind;
 import io.loglake.ingest.json.ColumnMatcher;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ record CsvHeader(
   private static final CharMatcher NAME_DELIMITERS = CharMatcher.anyOf("\uFEFF \"");
 
   static CsvHeader matchNames(
-      long lineNumber, char separator, List<String> cells, ColumnMatcher<Column> matcher) {
+      long lineNumber, char separator, List<String> cells, ColumnMatcher matcher) {
     List<String> names = cells.stream().map(NAME_DELIMITERS::trimFrom).toList();
     List<@Nullable Column> columns = new ArrayList<>();
     names.forEach(name -> columns.add(matcher.findColumn(name)));
@@ -59,7 +60,7 @@ record CsvHeader(
   Set<String> normalizeNames() {
     return names.stream()
         .filter(name -> !name.isBlank())
-        .map(ColumnMatcher::normalizeName)
+        .map(ColumnNames::normalizeName)
         .collect(Collectors.toSet());
   }
 

@@ -36,7 +36,7 @@ final class CsvHeaderFinder {
   private final List<Character> separators;
 
   private final List<Column> columns;
-  private final ColumnMatcher<Column> matcher;
+  private final ColumnMatcher matcher;
   private final CsvRowEncoder encoder;
   private final Consumer<String> warningConsumer;
 
@@ -56,7 +56,7 @@ final class CsvHeaderFinder {
                 ? List.of('\t', ',', ';', '|')
                 : List.of(',', ';', '\t', '|');
     columns = schema.columns().stream().filter(column -> !column.isHidden()).toList();
-    matcher = new ColumnMatcher<>(columns, column -> column);
+    matcher = new ColumnMatcher(schema.columns());
   }
 
   /**

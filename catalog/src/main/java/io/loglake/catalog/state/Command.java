@@ -59,7 +59,14 @@ public sealed interface Command {
     }
   }
 
-  record AddColumn(String tableName, ColumnDefinition column) implements TableCommand {}
+  /**
+   * Adds a column.
+   *
+   * @param assignsAliases false in the entries of earlier versions, which must replay to the same
+   *     definition; likewise for {@link RenameColumn} and {@link DropColumn}
+   */
+  record AddColumn(String tableName, ColumnDefinition column, boolean assignsAliases)
+      implements TableCommand {}
 
   record AlterColumnType(String tableName, String columnName, DataType columnType)
       implements TableCommand {}
@@ -68,10 +75,11 @@ public sealed interface Command {
 
   record RenameTable(String tableName, String newName) implements TableCommand {}
 
-  record RenameColumn(String tableName, String columnName, String newName)
+  record RenameColumn(String tableName, String columnName, String newName, boolean assignsAliases)
       implements TableCommand {}
 
-  record DropColumn(String tableName, String columnName) implements TableCommand {}
+  record DropColumn(String tableName, String columnName, boolean assignsAliases)
+      implements TableCommand {}
 
   record DropTable(String tableName) implements TableCommand {}
 

@@ -109,7 +109,7 @@ final class TransactionBuilder implements DefinitionBatch {
 
   @Override
   public void addColumn(String tableName, ColumnDefinition column) {
-    addCommand(new Command.AddColumn(tableName, column));
+    addCommand(new Command.AddColumn(tableName, column, true));
   }
 
   @Override
@@ -129,12 +129,12 @@ final class TransactionBuilder implements DefinitionBatch {
 
   @Override
   public void renameColumn(String tableName, String columnName, String newName) {
-    addCommand(new Command.RenameColumn(tableName, columnName, newName));
+    addCommand(new Command.RenameColumn(tableName, columnName, newName, true));
   }
 
   @Override
   public void dropColumn(String tableName, String columnName) {
-    addCommand(new Command.DropColumn(tableName, columnName));
+    addCommand(new Command.DropColumn(tableName, columnName, true));
   }
 
   @Override
@@ -224,9 +224,9 @@ final class TransactionBuilder implements DefinitionBatch {
         tableCount++;
       }
       case Command.AddColumn add ->
-          addUpdate(
-              Operation.ALTER,
-              TableDefinitions.addColumn(getTable(add.tableName()), add.column(), minFieldId));
+          addColumnUpdate(
+              TableDefinitions.addColumn(getTable(add.tableName()), add.column(), minFieldId),
+              add.assignsAliases());
       case Command.AlterColumnType alter ->
           addUpdate(
               Operation.ALTER,
@@ -243,14 +243,14 @@ final class TransactionBuilder implements DefinitionBatch {
         tablesByName.put(rename.tableName(), Optional.empty());
       }
       case Command.RenameColumn rename ->
-          addUpdate(
-              Operation.ALTER,
+          addColumnUpdate(
               TableDefinitions.renameColumn(
-                  getTable(rename.tableName()), rename.columnName(), rename.newName()));
+                  getTable(rename.tableName()), rename.columnName(), rename.newName()),
+              rename.assignsAliases());
       case Command.DropColumn drop ->
-          addUpdate(
-              Operation.ALTER,
-              TableDefinitions.dropColumn(getTable(drop.tableName()), drop.columnName()));
+          addColumnUpdate(
+              TableDefinitions.dropColumn(getTable(drop.tableName()), drop.columnName()),
+              drop.assignsAliases());
       case Command.DropTable drop -> {
         addUpdate(Operation.DROP, getTable(drop.tableName()));
         tableCount--;
@@ -387,6 +387,12 @@ final class TransactionBuilder implements DefinitionBatch {
         updates.stream()
             .filter(update -> update.tableId() == tableId)
             .flatMap(update -> Stream.ofNullable(update.definition())));
+  }
+
+  private void addColumnUpdate(TableDefinition table, boolean assignsAliases) {
+    addUpdate(
+        Operation.ALTER,
+        assignsAliases ? TableDefinitions.assignAliases(getTable(table.name()), table) : table);
   }
 
   private void addUpdate(Operation operation, TableDefinition table) {

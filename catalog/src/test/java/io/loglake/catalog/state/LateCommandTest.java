@@ -107,7 +107,7 @@ class LateCommandTest {
         new Command.CommitTransaction(
             catalog.getState().getSequence(),
             List.of(),
-            List.of(new Command.DropTable("events"), new Command.AddColumn("events", COLUMN)),
+            List.of(new Command.DropTable("events"), new Command.AddColumn("events", COLUMN, true)),
             List.of(new Command.SetProperty("user/ada", 0, "admin")),
             List.of());
 

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param isSmallint whether this INTEGER column was declared {@code smallint}, which only affects
  *     the type resolution of SQL
  * @param path the {@link FieldPath} of its value in a record; null selects a field by name
- * @param formerNames the names before each RENAME COLUMN, which still match fields
+ * @param formerNames the names before each RENAME COLUMN
+ * @param aliases the names before RENAME COLUMN or DROP COLUMN that no other column has taken
+ *     since, and which still match fields; null leaves them to {@link ColumnNames#resolveAliases}
  * @param isDropped whether DROP COLUMN has hidden it. Row checksums include its values, so
  *     compaction keeps them.
  */
@@ -24,6 +26,7 @@ public record Column(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isSmallint,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String path,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> formerNames,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> aliases,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isDropped) {
   /** The {@code _source_partition} of the rows that a statement inserted. */
   public static final int INSERTED_PARTITION = -1;
@@ -55,7 +58,12 @@ public record Column(
   }
 
   public Column(int fieldId, String name, DataType type, boolean nullable) {
-    this(fieldId, name, type, nullable, false, null, List.of(), false);
+    this(fieldId, name, type, nullable, false, null, List.of(), null, false);
+  }
+
+  Column withFieldSource(@Nullable String newPath, List<String> newAliases) {
+    return new Column(
+        fieldId, name, type, nullable, isSmallint, newPath, formerNames, newAliases, isDropped);
   }
 
   public boolean isHidden() {

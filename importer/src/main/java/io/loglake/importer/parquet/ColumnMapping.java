@@ -93,17 +93,11 @@ public final class ColumnMapping {
    */
   private static Map<Integer, List<Column>> matchNames(
       TableDefinition table, List<String> names, List<Column> remaining) {
-    ColumnMatcher<Column> matcher =
-        new ColumnMatcher<>(
-            listDeclaredColumns(table).stream().filter(column -> column.path() == null).toList(),
-            column -> column);
+    Map<Column, Integer> indexesByColumn =
+        ColumnMatcher.createForFields(table.schema().columns()).selectIndexes(names);
     Map<String, Integer> indexesByName = new HashMap<>();
-    Map<Column, Integer> indexesByColumn = new HashMap<>();
     for (int index = 0; index < names.size(); index++) {
       indexesByName.put(names.get(index), index);
-      if (matcher.findColumn(names.get(index)) instanceof Column column) {
-        indexesByColumn.put(column, index);
-      }
     }
     Map<Integer, List<Column>> columnsByIndex = new TreeMap<>();
     for (Column column : remaining) {
@@ -113,7 +107,7 @@ public final class ColumnMapping {
                   path,
                   indexesByName.get(
                       ((FieldPath.Key) FieldPath.parse(path).steps().getFirst()).name()))
-              : indexesByName.getOrDefault(column.name(), indexesByColumn.get(column));
+              : indexesByColumn.get(column);
       if (index != null) {
         columnsByIndex.computeIfAbsent(index, _ -> new ArrayList<>()).add(column);
       }

@@ -23,13 +23,10 @@ final class ColumnBuffer {
 
   final MapBuffer entries;
 
-  /**
-   * The number of the last record with a field for this column, and of one whose name differed in
-   * case.
-   */
+  /** The number of the last record with a field for this column, and that field's precedence. */
   long lastRecord = -1;
 
-  long lastInexactRecord = -1;
+  ColumnMatcher.Precedence lastPrecedence = ColumnMatcher.Precedence.NAME;
 
   /** Why the current record's value does not convert. A later duplicate key clears it. */
   @Nullable String error;

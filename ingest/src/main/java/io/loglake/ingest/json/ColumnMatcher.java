@@ -1,63 +1,83 @@
 package io.loglake.ingest.json;
 
-import com.google.common.base.CharMatcher;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.ColumnNames;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Matches a JSON field name or a CSV header name to a column: exactly, else ignoring letter case,
- * else ignoring word separators too. The former names of a column match last.
+ * Matches the name of a JSON field, a CSV cell or a Parquet column to the name or an alias of a
+ * column: exactly, else ignoring letter case, else ignoring word separators too. A name that
+ * matches a dropped column best matches nothing.
  */
-public final class ColumnMatcher<T> {
-  private static final CharMatcher WORD_SEPARATORS =
-      CharMatcher.whitespace().or(CharMatcher.anyOf("_-#\uFEFF"));
+public final class ColumnMatcher {
+  private final Map<String, Match> matchesByName = new HashMap<>();
+  private final Map<String, Match> matchesByFoldedName = new HashMap<>();
+  private final Map<String, Match> matchesByNormalizedName = new HashMap<>();
 
-  private final Map<String, T> columnsByName = new HashMap<>();
-  private final Map<String, T> columnsByFoldedName = new HashMap<>();
-  private final Map<String, T> columnsByNormalizedName = new HashMap<>();
+  /** Of several fields for one column, the last one of the highest precedence fills it. */
+  public enum Precedence {
+    OTHER_SPELLING,
+    ALIAS,
+    NAME
+  }
 
-  public ColumnMatcher(List<T> columns, Function<T, Column> columnGetter) {
-    for (T column : columns) {
-      String name = columnGetter.apply(column).name();
-      columnsByName.put(name, column);
-      columnsByFoldedName.putIfAbsent(foldCase(name), column);
-      columnsByNormalizedName.putIfAbsent(normalizeName(name), column);
+  /** The column of a name. */
+  public record Match(Column column, Precedence precedence) {}
+
+  /** {@code columns} are in the order of their table, and include the dropped ones. */
+  public ColumnMatcher(List<Column> columns) {
+    for (Column column : ColumnNames.resolveAliases(columns)) {
+      if (!column.isHidden()) {
+        matchesByName.put(column.name(), new Match(column, Precedence.NAME));
+        addSpellings(column.name(), column);
+      }
+      for (String alias : ColumnNames.getAliases(column)) {
+        matchesByName.putIfAbsent(alias, new Match(column, Precedence.ALIAS));
+        addSpellings(alias, column);
+      }
     }
-    for (T column : columns) {
-      columnGetter
-          .apply(column)
-          .formerNames()
-          .forEach(name -> columnsByNormalizedName.putIfAbsent(normalizeName(name), column));
+  }
+
+  /** Returns a matcher for JSON fields, which do not match the name of a column with a PATH. */
+  public static ColumnMatcher createForFields(List<Column> columns) {
+    return new ColumnMatcher(columns.stream().filter(column -> column.path() == null).toList());
+  }
+
+  private void addSpellings(String name, Column column) {
+    Match match = new Match(column, Precedence.OTHER_SPELLING);
+    matchesByFoldedName.putIfAbsent(ColumnNames.foldCase(name), match);
+    matchesByNormalizedName.putIfAbsent(ColumnNames.normalizeName(name), match);
+  }
+
+  public @Nullable Match findMatch(String name) {
+    Match match = matchesByName.get(name);
+    if (match == null) {
+      match = matchesByFoldedName.get(ColumnNames.foldCase(name));
     }
-  }
-
-  public @Nullable T findColumn(String name) {
-    T column = columnsByName.get(name);
-    if (column != null) {
-      return column;
+    if (match == null) {
+      match = matchesByNormalizedName.get(ColumnNames.normalizeName(name));
     }
-    String foldedName = foldCase(name);
-    column = columnsByFoldedName.get(foldedName);
-    return column != null ? column : columnsByNormalizedName.get(removeSeparators(foldedName));
+    return match == null || match.column.isDropped() ? null : match;
   }
 
-  /** Returns the same text for all spellings of one name. */
-  public static String normalizeName(String name) {
-    return removeSeparators(foldCase(name));
+  /** Returns the index in {@code names} of the one that fills each column. */
+  public Map<Column, Integer> selectIndexes(List<String> names) {
+    Map<Column, Integer> indexes = new HashMap<>();
+    Map<Column, Precedence> precedences = new HashMap<>();
+    for (int index = 0; index < names.size(); index++) {
+      if (findMatch(names.get(index)) instanceof Match(Column column, Precedence precedence)
+          && precedence.compareTo(precedences.getOrDefault(column, precedence)) >= 0) {
+        indexes.put(column, index);
+        precedences.put(column, precedence);
+      }
+    }
+    return indexes;
   }
 
-  /** A leading underscore stays, because {@code _id} and {@code id} are different fields. */
-  private static String removeSeparators(String name) {
-    String words = WORD_SEPARATORS.removeFrom(name);
-    return name.startsWith("_") ? "_" + words : words;
-  }
-
-  private static String foldCase(String name) {
-    return name.toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT);
+  public @Nullable Column findColumn(String name) {
+    return findMatch(name) instanceof Match match ? match.column : null;
   }
 }

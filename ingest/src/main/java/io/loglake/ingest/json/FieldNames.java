@@ -1,5 +1,8 @@
 package io.loglake.ingest.json;
 
+import com.google.common.collect.Maps;
+import io.loglake.core.table.Column;
+import io.loglake.ingest.json.ColumnMatcher.Precedence;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -16,19 +19,20 @@ final class FieldNames {
   private static final int INLINE_BYTES = 2 * Long.BYTES;
   private static final int CACHE_SLOT_COUNT = 2 * MAX_CACHED_NAMES;
 
-  private final ColumnMatcher<ColumnBuffer> columnMatcher;
+  private final ColumnMatcher columnMatcher;
+  private final Map<Column, ColumnBuffer> buffersByColumn;
   private final Map<String, PathTree> pathsByFieldName;
   private final @Nullable Field[] cache = new Field[CACHE_SLOT_COUNT];
   private int cachedCount;
 
   /** The predecessor of a record's first field. */
-  final Field recordStart = new Field(new byte[] {'{'}, null, false, null);
+  final Field recordStart = new Field(new byte[] {'{'}, null, Precedence.NAME, null);
 
   /** The source text from the end of one value to the start of the next, such as {@code ,"id":}. */
   static final class Field {
     final int length;
     final @Nullable ColumnBuffer column;
-    final boolean isExactName;
+    final Precedence precedence;
 
     /** The columns with a PATH that starts at this field. */
     final @Nullable PathTree paths;
@@ -45,12 +49,15 @@ final class FieldNames {
     private final long mask1;
 
     private Field(
-        byte[] text, @Nullable ColumnBuffer column, boolean isExactName, @Nullable PathTree paths) {
+        byte[] text,
+        @Nullable ColumnBuffer column,
+        Precedence precedence,
+        @Nullable PathTree paths) {
       this.paths = paths;
       this.text = text;
       length = text.length;
       this.column = column;
-      this.isExactName = isExactName;
+      this.precedence = precedence;
       byte[] words = Arrays.copyOf(text, INLINE_BYTES);
       byte[] masks = new byte[INLINE_BYTES];
       Arrays.fill(masks, 0, Math.min(text.length, INLINE_BYTES), (byte) -1);
@@ -64,7 +71,7 @@ final class FieldNames {
     Field replaceBraceWithComma() {
       byte[] newText = text.clone();
       newText[0] = ',';
-      return new Field(newText, column, isExactName, paths);
+      return new Field(newText, column, precedence, paths);
     }
 
     /** Returns the columns that this field can set. */
@@ -89,12 +96,13 @@ final class FieldNames {
     }
   }
 
-  FieldNames(List<ColumnBuffer> columns) {
-    columnMatcher =
-        new ColumnMatcher<>(
-            columns.stream().filter(buffer -> buffer.column.path() == null).toList(),
-            buffer -> buffer.column);
-    pathsByFieldName = PathTree.buildTrees(columns);
+  FieldNames(
+      List<ColumnBuffer> columns,
+      ColumnMatcher columnMatcher,
+      Map<String, PathTree> pathsByFieldName) {
+    this.columnMatcher = columnMatcher;
+    this.pathsByFieldName = pathsByFieldName;
+    buffersByColumn = Maps.uniqueIndex(columns, buffer -> buffer.column);
   }
 
   /**
@@ -139,11 +147,11 @@ final class FieldNames {
 
   private Field createField(JsonScanner scanner, int start, int end) {
     String name = scanner.getString();
-    ColumnBuffer column = columnMatcher.findColumn(name);
+    ColumnMatcher.Match match = columnMatcher.findMatch(name);
     return new Field(
         Arrays.copyOfRange(scanner.bytes, start, end),
-        column,
-        column != null && column.column.name().equals(name),
+        match == null ? null : buffersByColumn.get(match.column()),
+        match == null ? Precedence.NAME : match.precedence(),
         pathsByFieldName.get(name));
   }
 }

@@ -86,7 +86,11 @@ public final class RecordConverter {
     partitionColumn = columns.get(schema.getColumnIndex(Column.SOURCE_PARTITION.fieldId()));
     offsetColumn = columns.get(schema.getColumnIndex(Column.SOURCE_OFFSET.fieldId()));
     arrivalColumn = columns.get(schema.getColumnIndex(Column.ARRIVAL_TIME.fieldId()));
-    fieldNames = new FieldNames(userColumns);
+    fieldNames =
+        new FieldNames(
+            userColumns,
+            ColumnMatcher.createForFields(schema.columns()),
+            PathTree.buildTrees(userColumns));
     unmatchedRecordReason =
         userColumns.stream()
             .limit(MAX_LISTED_COLUMNS)
@@ -333,15 +337,14 @@ public final class RecordConverter {
     if (column == null) {
       return scanner.skipValue(scanner.skipWhitespace(position));
     }
-    if (column.lastRecord == record || !field.isExactName) {
-      boolean hasExactValue = column.lastRecord == record && column.lastInexactRecord != record;
-      if (hasExactValue && !field.isExactName) {
+    if (column.lastRecord == record) {
+      if (field.precedence.compareTo(column.lastPrecedence) < 0) {
         return scanner.skipValue(scanner.skipWhitespace(position));
       }
-      column.lastInexactRecord = field.isExactName ? -1 : record;
       column.clearRows(rowCount, rowCount + 1);
     }
     column.lastRecord = record;
+    column.lastPrecedence = field.precedence;
     hasMatchedField = true;
     return valueReader.readValue(column, rowCount, bytes, position);
   }

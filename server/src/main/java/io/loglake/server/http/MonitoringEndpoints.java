@@ -23,7 +23,7 @@ public final class MonitoringEndpoints {
   public static final String COMPATIBILITY_HEADER = "LogLake-Compatibility-Version";
 
   /** Increases with each release that a rolling restart cannot upgrade to. */
-  public static final int COMPATIBILITY_VERSION = 3;
+  public static final int COMPATIBILITY_VERSION = 4;
 
   private MonitoringEndpoints() {}
 
