@@ -2,7 +2,7 @@
 
 /** @typedef {{name: string, type: string}} Column */
 /** @typedef {{level_column: number, step_count: number, count_columns: number[], group_columns: number[]}} FunnelLayout */
-/** @typedef {{columns: Column[], rows: (string|null)[][], command: string, truncated: boolean, elapsed_ms: number, funnel?: FunnelLayout}} Result */
+/** @typedef {{columns: Column[], rows: (string|null)[][], command: string, truncated: boolean, elapsed_ms: number, funnel?: FunnelLayout, write_token?: string}} Result */
 
 const CANCEL_RETRY_MILLIS = 250;
 
@@ -13,15 +13,20 @@ const DEFAULT_HINTS = {
   "22P02": "Use try_cast(value AS type) to get NULL for such values.",
   "28P01": "Check the user name and password. If the password was changed, reload the page and sign in again.",
   42501: "Ask an administrator to grant the privilege or to run the statement.",
-  42601: "Check the text at the cursor. To run one of several statements, select it.",
-  42703: "The list on the left shows the columns. Text values need single quotes.",
+  42601: "Check the text at the cursor.",
+  42703: "The table list shows the columns. Text values need single quotes.",
   42803: "Add the column to GROUP BY, or use it in an aggregate function.",
   42883: "Check the name and cast the arguments; docs/reference/functions.md lists the functions.",
-  "42P01": "The list on the left shows the tables and views that you can read.",
+  "42P01": "The table list shows the tables and views that you can read.",
   53000: "The cluster is busy. Run the statement again in a few seconds.",
   53200: "Read a shorter time range, or group by fewer distinct values.",
   58030: "Check the status page for nodes that are down, then run the statement again.",
 };
+
+/** The errors that a resent copy of a write can receive, or that leave its outcome open. So does a missing answer. */
+const UNKNOWN_OUTCOME_STATES = new Set([undefined, "28000", "28P01", "53000", "57P01", "58030"]);
+const UNKNOWN_OUTCOME_HINT =
+  "The statement may have taken effect. Before you repeat it, check that the status page no longer lists it, and query what it would have changed.";
 
 let authorization = "";
 const runningRequestIds = new Set();
@@ -55,6 +60,9 @@ export async function callApi(path, body, fetchOptions = {}) {
   }).catch(throwConnectionError);
   const content = await response.json().catch(throwConnectionError);
   if (!response.ok) {
+    if (!content?.error?.sqlstate) {
+      throwConnectionError(new Error(`HTTP status ${response.status}`));
+    }
     throw Object.assign(new Error(), content.error, { hint: content.error.hint ?? DEFAULT_HINTS[content.error.sqlstate] });
   }
   return content;
@@ -72,6 +80,17 @@ export function runQuery(sql, options = {}, fetchOptions = {}) {
   const request = { sql, text_values: true, request_id: createRequestId(), ...options };
   runningRequestIds.add(request.request_id);
   return callApi("v1/query", request, fetchOptions).finally(() => runningRequestIds.delete(request.request_id));
+}
+
+/**
+ * Runs a write with the token that `runQuery` returned for it under `at_most_once`. A browser resends a request whose
+ * connection closes, and the server recognizes the copy by the token.
+ * @returns {Promise<Result>}
+ */
+export function runWrite(sql, requestId, writeToken) {
+  return runQuery(sql, { request_id: requestId, write_token: writeToken }).catch((error) => {
+    throw UNKNOWN_OUTCOME_STATES.has(error.sqlstate) ? Object.assign(error, { hint: UNKNOWN_OUTCOME_HINT }) : error;
+  });
 }
 
 /** Repeats until the server knows `requestId`, because a cancellation can overtake its statement. */

@@ -8,10 +8,15 @@ function quoteText(text) {
 
 /**
  * Returns RFC 4180 text. NULL is an empty field; the byte order mark makes spreadsheets read UTF-8.
- * A row of one NULL is quoted, because readers skip blank lines.
+ * Readers skip blank lines, so a row of one NULL is quoted. In a text column that would be empty text, so such a
+ * result gains the column `row_number`.
  * @param {import("./api.js").Result} result
  */
 export function formatCsv({ columns, rows }) {
+  if (columns.length === 1 && columns[0].type === "VARCHAR" && rows.some(([value]) => value === null)) {
+    const name = columns[0].name === "row_number" ? "row_index" : "row_number";
+    return formatCsv({ columns: [...columns, { name, type: "BIGINT" }], rows: rows.map((row, index) => [...row, String(index + 1)]) });
+  }
   const isNumber = columns.map(isNumeric);
   const formatField = (value, index) => (value === null ? "" : isNumber[index] ? value : quoteText(value));
   const lines = [columns.map((column) => quoteText(column.name)), ...rows.map((row) => row.map(formatField))];

@@ -65,7 +65,9 @@ export function extractFunnels({ columns, rows, funnel }, roles) {
   }
   const [levelIndex] = levelIndexes;
   const numberIndex = stepIndexes.find((index) => isNumeric(columns[index]));
-  const funnels = groupRows(rows, groupIndexes).flatMap((group) => {
+  // NULL, which marks a total of ROLLUP, is no step.
+  const drawnRows = rows.filter((row) => stepIndexes.every((index) => row[index] !== null));
+  const funnels = groupRows(drawnRows, groupIndexes).flatMap((group) => {
     if (numberIndex !== undefined) {
       group.sort((left, right) => left[numberIndex] - right[numberIndex]);
     }
@@ -81,7 +83,7 @@ export function extractFunnels({ columns, rows, funnel }, roles) {
       return group.every((row) => row[levelIndex] === null) ? [] : createFunnels((index) => accumulateLevels(group, levelIndex, index, stepCount));
     }
     return stepIndexes.length > 0
-      ? createFunnels((index) => group.map((row) => [stepIndexes.map((stepIndex) => row[stepIndex] ?? "NULL").join(" "), parseCount(row[index])]))
+      ? createFunnels((index) => group.map((row) => [stepIndexes.map((stepIndex) => row[stepIndex]).join(" "), parseCount(row[index])]))
       : [{ title: titleParts.join(", "), steps: countIndexes.map((index) => [columns[index].name, parseCount(group[0][index])]) }];
   });
   if (funnels.length === 0 || funnels.length > MAX_FUNNEL_COUNT || funnels.some(({ steps }) => steps.length > MAX_STEP_COUNT + 1)) {

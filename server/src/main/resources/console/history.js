@@ -7,6 +7,8 @@ const MAX_DRAFT_LENGTH = 1 << 20;
 /** Text that may hold a password is never stored. */
 const USER_STATEMENT = /\b(create|alter)\s+(user|role)\b|\bpassword\s*(e?'|\$)/i;
 
+const STORAGE_KEY_PREFIX = "loglake/";
+
 const editor = getElement("sql");
 let storageKey = "";
 
@@ -37,7 +39,7 @@ function renderHistory() {
 
 /** Restores the editor's text and the history of `user`. */
 export function openHistory(user) {
-  storageKey = `loglake/${user}`;
+  storageKey = STORAGE_KEY_PREFIX + user;
   editor.value = sessionStorage.getItem(storageKey) ?? "";
   renderHistory();
 }
@@ -55,8 +57,11 @@ export function closeHistory() {
   getElement("history").replaceChildren();
 }
 
+/** Deletes the history of every user, since one who reloaded or closed the page has not signed out. */
 export function deleteHistory() {
-  localStorage.removeItem(storageKey);
+  Object.keys(localStorage)
+    .filter((key) => key.startsWith(STORAGE_KEY_PREFIX))
+    .forEach((key) => localStorage.removeItem(key));
   // A tab that was reloaded has a draft but no user.
   sessionStorage.clear();
 }

@@ -1,4 +1,4 @@
-import { callApi, cancelRequest, createRequestId, runQuery } from "./api.js";
+import { callApi, cancelRequest, createRequestId, runQuery, runWrite } from "./api.js";
 import { createChart } from "./charts.js";
 import { formatCsv } from "./csv.js";
 import { createElement, createNote, createTable, getElement, showError } from "./elements.js";
@@ -12,10 +12,18 @@ const editor = getElement("sql");
 /** @type {import("./api.js").Result & {sql: string, notices: string[]}|null} */
 let result = null;
 let view = "table";
-/** @type {{id: string, sql: string}|null} */
+/** @type {{id: string, sql: string, isWrite: boolean, isCanceled: boolean}|null} `isWrite` holds once a write was sent. */
 let runningRequest = null;
-/** @type {string|null} The editor's text when the last statement started, or null if that was not from the editor. */
+/** @type {string|null} The editor's text when the last statement started, or null if that was a write or not from the editor. */
 let executedText = null;
+/** The JSON text of the tables and views that the list shows. */
+let listedRelations = "";
+
+/** @param {string} text */
+function showNotice(text) {
+  getElement("notice").hidden = !text;
+  getElement("notice").textContent = text;
+}
 
 function updateOutdatedMark() {
   getElement("outdated").hidden = executedText === null || executedText.trim() === editor.value.trim();
@@ -40,14 +48,17 @@ function renderResult() {
   }
   // A truncated export would pass for the whole result.
   getElement("export").disabled = !result || result.columns.length === 0 || result.truncated;
-  getElement("result-statement").textContent = result?.columns.length > 0 ? result.sql : "";
+  getElement("result-statement").textContent = result?.sql ?? "";
   if (result) {
     const container = getElement("result");
     container.replaceChildren(...createResultView(container.offsetWidth - 16, container.offsetHeight - 4));
   }
 }
 
-function summarizeResult({ rows, truncated, elapsed_ms: elapsedMillis }) {
+function summarizeResult({ columns, rows, truncated, elapsed_ms: elapsedMillis }) {
+  if (columns.length === 0) {
+    return `Committed in ${elapsedMillis.toLocaleString("en")} ms`;
+  }
   const count = rows.length.toLocaleString("en");
   return truncated
     ? `More than ${count} rows. To export them all, use loglake sql --format csv.`
@@ -74,6 +85,8 @@ export function clearQueryPage() {
   executedText = null;
   updateOutdatedMark();
   getElement("schema").replaceChildren();
+  listedRelations = "";
+  showNotice("");
   setRunningRequest(null);
   clearResult();
 }
@@ -81,6 +94,7 @@ export function clearQueryPage() {
 function cancelRunningRequest() {
   const request = runningRequest;
   if (request !== null) {
+    request.isCanceled = true;
     cancelRequest(request.id).catch((error) => request === runningRequest && showError("query-error", error));
   }
 }
@@ -93,9 +107,24 @@ function executeEditorText() {
   recordStatement(sql.trim());
 }
 
+/** Runs a query in one request. A write takes a second one, which is not sent after a cancellation. */
+async function sendStatement(request) {
+  const response = await runQuery(request.sql, { max_rows: MAX_FETCHED_ROWS, request_id: request.id, at_most_once: true });
+  if (!response.write_token) {
+    return response;
+  }
+  if (request.isCanceled || request !== runningRequest) {
+    throw Object.assign(new Error("The statement was canceled before it ran"), { sqlstate: "57014" });
+  }
+  request.isWrite = true;
+  executedText = null;
+  updateOutdatedMark();
+  return runWrite(request.sql, request.id, response.write_token);
+}
+
 /** Runs a statement and updates the table list. A failure of the update is only a notice. */
-async function fetchResult({ id, sql }) {
-  const response = { notices: [], sql, ...(await runQuery(sql, { max_rows: MAX_FETCHED_ROWS, request_id: id })) };
+async function fetchResult(request) {
+  const response = { notices: [], sql: request.sql, ...(await sendStatement(request)) };
   if (response.columns.length === 0) {
     await loadSchema().catch((error) =>
       response.notices.push(
@@ -114,20 +143,27 @@ function showStatementError(sql, error) {
   // Moving the cursor would discard a selection, and the next run would execute the whole text.
   if (error.position && sql === editor.value) {
     const index = [...sql].slice(0, error.position - 1).join("").length;
-    editor.focus();
     editor.setSelectionRange(index, index);
+    // The editor scrolls to its cursor when it gains the focus.
+    editor.blur();
+    editor.focus();
   }
 }
 
-/** Cancels and replaces the running statement, unless that is `sql` itself. */
+/** Cancels and replaces the running statement, unless that is a write or `sql` itself. */
 async function executeStatement(sql, editorText = null) {
+  if (runningRequest?.isWrite) {
+    showNotice(`Not run, because a write was still running: ${sql}`);
+    return;
+  }
   executedText = editorText;
   updateOutdatedMark();
   if (runningRequest?.sql === sql) {
     return;
   }
+  showNotice(runningRequest ? `Canceled without a change: ${runningRequest.sql}` : "");
   cancelRunningRequest();
-  const request = { id: createRequestId(), sql };
+  const request = { id: createRequestId(), sql, isWrite: false, isCanceled: false };
   setRunningRequest(request);
   clearResult();
   getElement("summary").textContent = "Running…";
@@ -136,6 +172,9 @@ async function executeStatement(sql, editorText = null) {
     return;
   }
   setRunningRequest(null);
+  if (!request.isWrite) {
+    refreshSchema();
+  }
   if (outcome.status === "rejected") {
     showStatementError(sql, outcome.reason);
     return;
@@ -171,10 +210,25 @@ function createTableEntry({ name, columns, isView }, index) {
 export async function loadSchema() {
   const { tables, views } = await callApi("v1/tables");
   const relations = [...tables, ...views.map((definition) => ({ ...definition, isView: true }))];
+  // An unchanged list keeps its open entries.
+  if (listedRelations === JSON.stringify(relations)) {
+    return;
+  }
+  listedRelations = JSON.stringify(relations);
   const emptyNote = createNote("No table is visible to you. An administrator can run CREATE TABLE or GRANT SELECT.");
   getElement("schema").replaceChildren(...(relations.length > 0 ? relations.map(createTableEntry) : [emptyNote]));
 }
 
+/** Shows other users' changes. After a failure the list stays as it is, and the next statement reports the cause. */
+function refreshSchema() {
+  if (!getElement("query-page").hidden) {
+    loadSchema().catch(() => {});
+  }
+}
+
+addEventListener("focus", refreshSchema);
+// Leaving the page would hide the outcome of a running write.
+addEventListener("beforeunload", (event) => runningRequest?.isWrite && event.preventDefault());
 // The editor keeps its focus, and with it the selection.
 getElement("run").onmousedown = (event) => event.preventDefault();
 getElement("run").onclick = (event) => {
@@ -193,7 +247,9 @@ editor.addEventListener("input", updateOutdatedMark);
 editor.onkeydown = (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
     event.preventDefault();
-    executeEditorText();
+    if (!event.repeat) {
+      executeEditorText();
+    }
   }
 };
 new ResizeObserver(() => view !== "table" && renderResult()).observe(getElement("result"));

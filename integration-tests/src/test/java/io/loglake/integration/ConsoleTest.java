@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WindowType;
@@ -248,6 +249,62 @@ class ConsoleTest {
     browser.runQuery("SELECT * FROM (VALUES (1), (NULL)) AS t (x) ORDER BY x", "table");
 
     assertThat(exportCsv()).isEqualTo("\uFEFF\"x\"\r\n1\r\n\"\"\r\n");
+  }
+
+  @Test
+  void exportsASingleNullDifferentlyFromEmptyText() throws IOException {
+    browser.runQuery("SELECT * FROM (VALUES (''), (NULL)) AS t (x) ORDER BY x", "table");
+
+    assertThat(exportCsv()).isEqualTo("\uFEFF\"x\",\"row_number\"\r\n\"\",1\r\n,2\r\n");
+  }
+
+  @Test
+  void signOutDeletesTheHistoryOfAUserWhoReloaded() throws SQLException {
+    cluster.execute("CREATE USER successor PASSWORD 'next-password'");
+    browser.runQuery("SELECT 'confidential'", "table");
+    browser.navigate().refresh();
+    browser.submitCredentials("successor", "next-password");
+    browser.waitForText("#current-user", "successor");
+
+    signOut();
+
+    assertThat(readStorage()).doesNotContain("confidential");
+  }
+
+  @Test
+  void listsTablesInANarrowWindow() throws IOException {
+    Dimension size = browser.manage().window().getSize();
+    browser.manage().window().setSize(new Dimension(800, size.height));
+    try {
+      assertThat(browser.findElement("#schema summary").isDisplayed()).isTrue();
+      browser.saveScreenshot("narrow");
+    } finally {
+      browser.manage().window().setSize(size);
+    }
+  }
+
+  @Test
+  void scrollsToAnErrorInALongStatement() {
+    browser.runQuery(
+        "SELECT" + "\n".repeat(200) + "missing" + "\n".repeat(200) + "FROM events", "table");
+
+    assertThat(
+            (Number)
+                browser.executeScript(
+                    "return (sql.scrollTop + sql.clientHeight / 2) / sql.scrollHeight"))
+        .matches(position -> Math.abs(position.doubleValue() - 0.5) < 0.02);
+  }
+
+  @Test
+  void listsAnotherSessionsNewTable() throws SQLException {
+    cluster.execute("CREATE TABLE from_elsewhere (id BIGINT) WITH (source = 'none')");
+    try {
+      browser.runQuery("SELECT 1", "table");
+
+      browser.waitForText("#schema summary", "from_elsewhere");
+    } finally {
+      cluster.execute("DROP TABLE from_elsewhere");
+    }
   }
 
   @Test

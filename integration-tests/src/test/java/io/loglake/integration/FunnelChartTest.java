@@ -142,6 +142,14 @@ class FunnelChartTest {
         "3 2 0");
   }
 
+  @Test
+  void funnelChartDrawsNoRollupTotalAsAStep() {
+    assertChosenFunnel(
+        "SELECT step, sum(users) FROM (VALUES (1, 9), (2, 4)) AS t (step, users) GROUP BY ROLLUP (step)",
+        "step count",
+        "9 4");
+  }
+
   private static void assertFunnelCounts(String sql, String expectedCounts) {
     browser.runQuery(sql, "funnel");
     assertThat(browser.readTexts(".chart .count"))

@@ -315,7 +315,8 @@ public final class Node implements AutoCloseable {
     } else {
       sql.warmUp();
     }
-    new QueryEndpoint(context, httpAuthenticator, sql::openSession, memory).register(http);
+    new QueryEndpoint(context, httpAuthenticator, sql::openSession, memory, connection.getCatalog())
+        .register(http);
     new StatusEndpoint(context, connection.getCatalog(), connection.getObjectStore(), topics, sql)
         .register(http, httpAuthenticator);
     S3Credentials s3Credentials =

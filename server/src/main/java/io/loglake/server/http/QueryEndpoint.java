@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Bytes;
 import com.sun.net.httpserver.HttpExchange;
+import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
@@ -25,9 +26,11 @@ import io.loglake.sql.FunnelLayout;
 import io.loglake.sql.RequestMemory;
 import io.loglake.sql.SqlSession;
 import io.loglake.sql.UserIdentity;
+import io.loglake.sql.parser.SqlException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +61,7 @@ public final class QueryEndpoint {
   private final HttpAuthenticator authenticator;
   private final SessionFactory sessionFactory;
   private final MemoryPool memory;
+  private final WriteTokens writeTokens;
   private final int maxRequestBytes;
   private final long maxResultBytes;
   private final long maxBufferedBytes;
@@ -79,13 +83,17 @@ public final class QueryEndpoint {
       @JsonProperty("snapshot_id") @Nullable Long snapshotId,
       @JsonProperty("max_rows") @Nullable Long maxRows,
       @JsonProperty("text_values") boolean textValues,
-      @JsonProperty("request_id") @Nullable String requestId) {}
+      @JsonProperty("request_id") @Nullable String requestId,
+      @JsonProperty("at_most_once") boolean atMostOnce,
+      @JsonProperty("write_token") @Nullable String writeToken) {}
 
   public QueryEndpoint(
       NodeContext context,
       HttpAuthenticator authenticator,
       SessionFactory sessionFactory,
-      MemoryPool memory) {
+      MemoryPool memory,
+      Catalog catalog) {
+    this.writeTokens = new WriteTokens(catalog);
     this.memory = memory;
     this.authenticator = authenticator;
     this.sessionFactory = sessionFactory;
@@ -124,8 +132,16 @@ public final class QueryEndpoint {
           exchange,
           200,
           HttpResponses.JSON_TYPE,
-          Futures.await(executor.submit(() -> runQuery(user, request, response))));
+          Futures.await(executor.submit(() -> runRequest(user, request, response))));
     }
+  }
+
+  private byte[] runRequest(UserIdentity user, Request request, ResponseBuffer response) {
+    String token = request.writeToken();
+    return token == null
+        ? runQuery(user, request, response)
+        : Futures.await(
+            writeTokens.executeOnce(user, token, () -> runQuery(user, request, response)));
   }
 
   private Request readRequest(HttpExchange exchange, RequestMemory requestMemory)
@@ -176,8 +192,7 @@ public final class QueryEndpoint {
     return Bytes.concat(prefix, input.readAllBytes());
   }
 
-  private byte[] runQuery(UserIdentity user, Request request, ResponseBuffer response)
-      throws IOException {
+  private byte[] runQuery(UserIdentity user, Request request, ResponseBuffer response) {
     long startNanos = System.nanoTime();
     RequestKey key =
         new RequestKey(
@@ -199,9 +214,11 @@ public final class QueryEndpoint {
       String sql = Objects.requireNonNullElse(request.sql(), "");
       List<String> statements = session.splitStatements(sql);
       if (statements.size() != 1) {
-        throw new LogLakeException(
+        throw new SqlException(
             ErrorCode.SYNTAX_ERROR,
-            "The field \"sql\" must hold one statement: statementCount=" + statements.size());
+            "The field \"sql\" must hold one statement: statementCount=" + statements.size(),
+            0,
+            "Each request commits at once, and ROLLBACK cannot undo it. Run a transaction or a script with loglake sql or psql.");
       }
       // The leading text stays, so that error positions refer to the client's text.
       String text = statements.getFirst();
@@ -220,6 +237,14 @@ public final class QueryEndpoint {
         throw new LogLakeException(
             ErrorCode.FEATURE_NOT_SUPPORTED,
             "Each HTTP request is a separate session: SET and transactions need the PostgreSQL protocol");
+      }
+      boolean isWrite = statement.getColumns().isEmpty();
+      if (isWrite && request.atMostOnce() && request.writeToken() == null) {
+        return Json.encode(Map.of("write_token", writeTokens.issueToken()));
+      }
+      if (!isWrite && request.writeToken() != null) {
+        throw new LogLakeException(
+            ErrorCode.PROTOCOL_VIOLATION, "A statement that returns rows takes no \"write_token\"");
       }
       SqlSession.Result result =
           statement.execute(JsonParameters.parseValues(parameters, statement.getParameterTypes()));
@@ -246,6 +271,8 @@ public final class QueryEndpoint {
       }
       json.writeNumberField("elapsed_ms", (System.nanoTime() - startNanos) / 1_000_000);
       json.writeEndObject();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     } finally {
       sessionsByUserAndRequestId.remove(key);
     }

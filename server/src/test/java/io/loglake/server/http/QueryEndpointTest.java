@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
@@ -81,7 +82,8 @@ class QueryEndpointTest {
               sessionThreads.add(Thread.currentThread());
               return new FakeSession(probe);
             },
-            new MemoryPool(512 << 20, 512 << 20))
+            new MemoryPool(512 << 20, 512 << 20),
+            new LocalCatalog())
         .register(listener);
   }
 
@@ -141,6 +143,7 @@ class QueryEndpointTest {
       {"sql": "series 1000000000"}         | 400 | 54000
       {"sql": "echo $1"}                   | 400 | 08P01
       {"sql": "series 1", "snapshotid": 4} | 400 | 08P01
+      {"sql": "SET", "write_token": "1"}   | 400 | 08P01
       {}                                   | 400 | 42601
       null                                 | 400 | 08P01
       SELECT 1                             | 400 | 08P01
