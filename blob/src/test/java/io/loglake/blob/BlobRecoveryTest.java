@@ -540,7 +540,7 @@ class BlobRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("B6")
+  @ExpectedFailure(value = "B6", message = "No reachable blob node has an intact replica")
   void readsEveryObjectWhileAMinorityIsDown() throws Exception {
     cluster.settings.put("blob.repair_delay", "1h");
     startNodes(7);

@@ -11,7 +11,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CatalogObjectAvailabilityTest {
   @Test
-  @ExpectedFailure("N9")
+  @ExpectedFailure(
+      value = "N9",
+      message = "A majority of the blob nodes must record a catalog object")
   void storesBackupWhileHalfOfTheNodesAreDown(@TempDir Path directory) {
     try (var cluster = new BlobCluster(directory)) {
       cluster.startNodes(6);

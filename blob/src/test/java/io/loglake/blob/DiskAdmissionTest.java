@@ -304,7 +304,7 @@ class DiskAdmissionTest {
   }
 
   @Test
-  @ExpectedFailure("N174")
+  @ExpectedFailure(value = "N174", message = "Expecting Optional to contain a value")
   void rolledBackDiskWaitsForAHandoffReplicaWhileAllTargetsAreDown() throws Exception {
     cluster.settings.put("blob.repair_delay", "1h");
     startWithObject(7);

@@ -152,7 +152,7 @@ class CatalogRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("B7")
+  @ExpectedFailure(value = "B7", message = "waits for the other members after a restart")
   void recoversRebootedMemberOfThreeWhileAnotherStaysDown() throws IOException {
     try (var cluster = TestCluster.createWithShortTimeouts(directory, 3).startAll()) {
       long tableId = createTable(cluster.startClient("admin"), "events");

@@ -10,6 +10,7 @@ import io.loglake.core.table.Buckets;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
 import io.loglake.format.DayPartitioner;
+import io.loglake.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +62,20 @@ class CompactionPolicyTest {
         .filteredOn(SETTINGS::isSmall)
         .filteredOn(policy::isCandidate)
         .extracting(file -> DayPartitioner.computeDay(file.times().maxMillis()))
+        .doesNotHaveDuplicates();
+  }
+
+  @ExpectedFailure(value = "N301", message = "small files")
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 125_000, 2_000_000})
+  void leavesAtMostOneSmallFileForEachDay(long rowsPerSecond) {
+    ingestRows(rowsPerSecond, Duration.ofHours(4));
+    nowMillis += Duration.ofMinutes(10).toMillis();
+    runJobs(Duration.ofMinutes(10).toMillis());
+
+    assertThat(creationMillisByFile.keySet().stream().filter(SETTINGS::isSmall))
+        .extracting(file -> DayPartitioner.computeDay(file.times().maxMillis()))
+        .as("days of small files")
         .doesNotHaveDuplicates();
   }
 

@@ -123,7 +123,7 @@ class PartialCutTest {
 
   /** Nodes b and c are a controller majority and enough replicas to accept records. */
   @Test
-  @ExpectedFailure("N86")
+  @ExpectedFailure(value = "N86", message = "but could not find the following elements")
   void stopsANodeThatCannotOpenConnectionsWhileAFourthNodeIsDown() {
     nodeIds = List.of("a", "b", "c", "d");
     stoppedIds.add("d");

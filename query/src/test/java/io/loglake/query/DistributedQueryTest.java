@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares distributed results with single-node results on a table whose hot bucket is striped. */
@@ -369,9 +370,10 @@ class DistributedQueryTest {
     }
   }
 
-  @Test
-  void answersConcurrentScansThroughACacheSmallerThanTheTable(@TempDir Path directory)
-      throws InterruptedException {
+  @ParameterizedTest
+  @CsvSource({"auto, false", "never, true"})
+  void answersConcurrentScansThroughACacheSmallerThanTheTable(
+      String streaming, boolean mustEvict, @TempDir Path directory) throws InterruptedException {
     try (TestCluster smallCluster =
             createCluster(
                 directory,
@@ -382,7 +384,7 @@ class DistributedQueryTest {
                     "cache.disk_size",
                     "0",
                     "scan.streaming",
-                    "never"));
+                    streaming));
         ExecutorService clients = Executors.newCachedThreadPool()) {
       Map<String, List<String>> expectedRowsByQuery =
           Maps.toMap(
@@ -406,8 +408,10 @@ class DistributedQueryTest {
       }
 
       checks.forEach(CompletableFuture::join);
-      assertThat(smallCluster.registries)
-          .anyMatch(registry -> registry.counter("loglake.cache.evicted.bytes").count() > 0);
+      if (mustEvict) {
+        assertThat(smallCluster.registries)
+            .anyMatch(registry -> registry.counter("loglake.cache.evicted.bytes").count() > 0);
+      }
       smallCluster.waitUntilMemoryIsFree();
     }
   }

@@ -16,7 +16,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +28,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CohortTest {
   private static final List<Shard> SHARDS =
       List.of(Shard.of(new BucketRange(0, 20_000)), Shard.of(new BucketRange(20_000, 60_000)));
+
+  private static final Set<Counter> LEFT_JOIN_PATHS = ConcurrentHashMap.newKeySet();
+
+  @AfterAll
+  static void checkLeftJoinCoverage() {
+    assertThat(LEFT_JOIN_PATHS)
+        .containsExactlyInAnyOrder(Counter.PATH_COHORT, Counter.PATH_KEY_ORDER);
+  }
 
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {0, 1, 2, 3})
@@ -52,8 +63,14 @@ class CohortTest {
         assertThat(TestTable.countRows(actual))
             .as("plan=%s", plan)
             .isEqualTo(TestTable.countRows(TestTable.executeGeneric(plan, rows)));
-        assertThat(context.getCount(Counter.PATH_COHORT) + context.getCount(Counter.PATH_KEY_ORDER))
-            .isPositive();
+        Counter path =
+            context.getCount(Counter.PATH_KEY_ORDER) > 0 && hasLeftJoin(plan)
+                ? Counter.PATH_KEY_ORDER
+                : Counter.PATH_COHORT;
+        assertThat(context.getCount(path)).as("plan=%s", plan).isPositive();
+        if (hasLeftJoin(plan)) {
+          LEFT_JOIN_PATHS.add(path);
+        }
         assertThat(
                 TestTable.countRows(
                     table.execute(
@@ -63,6 +80,11 @@ class CohortTest {
         assertThat(context.getReservedBytes()).isZero();
       }
     }
+  }
+
+  private static boolean hasLeftJoin(PlanNode node) {
+    return (node instanceof PlanNode.Join join && join.type() == PlanNode.JoinType.LEFT)
+        || node.getChildren().stream().anyMatch(CohortTest::hasLeftJoin);
   }
 
   private static PlanNode addCohorts(RandomWorkload workload, PlanNode node) {

@@ -269,7 +269,7 @@ class KernelFallbackTest {
   }
 
   @Test
-  @ExpectedFailure("E4")
+  @ExpectedFailure(value = "E4", message = "to be less than")
   void dividesAWideRunInAFileThatRecordsItsMeanWidth() {
     assertWideRunIsDivided(
         true,

@@ -32,7 +32,7 @@ final class ClusterSessionsTest {
   }
 
   @Test
-  @ExpectedFailure("N137")
+  @ExpectedFailure(value = "N137", message = "Other statements hold the query memory")
   void listsAFullHistoryOfLongStatementsWhileOthersHoldTheMemory() {
     MemoryPool pool = new MemoryPool(1 << 30, Long.MAX_VALUE);
     MemoryPool.Owner other =

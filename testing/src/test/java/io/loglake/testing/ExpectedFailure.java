@@ -8,7 +8,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks a test that asserts the right behavior and fails because of an open bug. The test runs, and
- * its failure is reported as skipped. A test that passes fails, so that the mark is removed.
+ * its failure is reported as skipped. A test that passes fails, so that the mark is removed, and so
+ * does one that fails for another reason.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -16,6 +17,9 @@ import org.junit.jupiter.api.extension.ExtendWith;
 public @interface ExpectedFailure {
   /** The bug's id in the README's known issues. */
   String value();
+
+  /** Text that the failure's message has only if the bug caused it. */
+  String message() default "";
 
   /** Whether the bug shows only in some runs, in which case the test may also pass. */
   boolean isRace() default false;

@@ -180,7 +180,7 @@ class SourceTopicsTest {
 
   /** Each checkpoint checks the topic id in this way, on an arbitrary broker. */
   @Test
-  @ExpectedFailure("N184")
+  @ExpectedFailure(value = "N184", message = "Authentication failed")
   void findsATopicAlthoughTheFirstBrokerRefusesTheLogin() {
     cluster.createTable("refused_once", 1);
     var refusal = new KafkaFutureImpl<TopicDescription>();

@@ -264,7 +264,7 @@ class BatchFetcherTest {
   }
 
   @Test
-  @ExpectedFailure("N184")
+  @ExpectedFailure(value = "N184", message = "SASL Authentication failed")
   void continuesToFetchWhileAnotherPartitionsLeaderRefusesTheLogin() throws IOException {
     FakeBroker leader = startBroker("0:a");
     FakeBroker otherLeader = startBroker("0:a");
@@ -384,7 +384,7 @@ class BatchFetcherTest {
 
   /** Batch gh was at offset 6. A reported truncation would make RESUME INGEST skip it. */
   @Test
-  @ExpectedFailure("N149")
+  @ExpectedFailure(value = "N149", message = "FetchResult.OutOfRange")
   void rejectsALastBatchThatWasLoweredBelowThePosition() throws IOException {
     startBroker("0:abc 3:def 2:gh");
 
@@ -473,7 +473,7 @@ class BatchFetcherTest {
 
   /** Batch b was at offset 5. The log equals an intact compacted one. */
   @Test
-  @ExpectedFailure("N35")
+  @ExpectedFailure(value = "N35", message = "FetchResult.Batches")
   void rejectsAShiftedBaseOffsetIfLogCompactionRemovedTheLastBatch() throws IOException {
     startBroker("0:a 1:b 6:z");
 
@@ -511,7 +511,7 @@ class BatchFetcherTest {
 
   /** Each failed connection costs a connection timeout if the follower's packets are dropped. */
   @Test
-  @ExpectedFailure("N191")
+  @ExpectedFailure(value = "N191", message = "Cannot fetch from Kafka broker 1")
   void fetchesLaterGapsWithoutWaitingForTheOnlyFollowerAgain() throws IOException {
     for (int index = 0; index < 2; index++) {
       startBroker("0:a 2:b 4:c 6:d 8:e 10:f");

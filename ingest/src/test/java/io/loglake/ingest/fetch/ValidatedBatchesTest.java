@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class ValidatedBatchesTest {
   /** The producer aborted its transaction of epoch 0, and committed that of epoch 1. */
   @Test
-  @ExpectedFailure("N186")
+  @ExpectedFailure(value = "N186", message = "Expecting no elements of")
   void hidesAnAbortedTransactionWhoseMarkerKafkaDidNotWrite() {
     long producerId = 7;
     ByteBuffer log = ByteBuffer.allocate(1024);

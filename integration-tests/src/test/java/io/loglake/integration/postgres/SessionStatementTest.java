@@ -260,7 +260,7 @@ final class SessionStatementTest {
   }
 
   @Test
-  @ExpectedFailure("CU1")
+  @ExpectedFailure(value = "CU1", message = "expected=ERROR 22012")
   void failsCommitWhoseHeldCursorFails() throws SQLException {
     PostgresComparison.assertSameScriptResults(
         """

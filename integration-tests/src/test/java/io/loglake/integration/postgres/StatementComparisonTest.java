@@ -157,14 +157,14 @@ SELECT 'int'::regtype, 'pg_catalog.int8[]'::regtype, 'VARCHAR(3)'::regtype::oid,
   }
 
   @Test
-  @ExpectedFailure("N102")
+  @ExpectedFailure(value = "N102", message = "an array operation that mixes types")
   void comparesCharWithATextArray() {
     comparison.assertSameResults(
         "SELECT count(*) FROM day_sales WHERE 'a'::char = ANY (string_to_array(note, ','))");
   }
 
   @Test
-  @ExpectedFailure("RC1")
+  @ExpectedFailure(value = "RC1", message = "Invalid input syntax for type OID")
   void combinesARegclassWithATextLiteral() {
     comparison.assertSameResults("SELECT coalesce('day_sales'::regclass, 'day_sales')::text");
   }
@@ -187,7 +187,7 @@ SELECT 'int'::regtype, 'pg_catalog.int8[]'::regtype, 'VARCHAR(3)'::regtype::oid,
   }
 
   @Test
-  @ExpectedFailure("N119")
+  @ExpectedFailure(value = "N119", message = "actual=ERROR 22012")
   void raisesNoErrorWithinTheSubqueryOfARowPastTheLimit() {
     comparison.assertSameResults(
         "SELECT n, (SELECT max(1 / (day - 1)) FROM day_sales WHERE day = n) FROM generate_series(1, 3) n ORDER BY -n LIMIT 2");
@@ -199,7 +199,7 @@ SELECT 'int'::regtype, 'pg_catalog.int8[]'::regtype, 'VARCHAR(3)'::regtype::oid,
   }
 
   @Test
-  @ExpectedFailure("N225")
+  @ExpectedFailure(value = "N225", message = "actual=ERROR 22012")
   void keepsTheGuardsOfAPivotThatIsTooLargeToInline() {
     comparePivot(200);
   }

@@ -1,5 +1,8 @@
 package io.loglake.server.local;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import java.io.IOException;
@@ -23,7 +26,22 @@ public final class PortRange implements AutoCloseable {
   private static final int EPHEMERAL_PORT = 32_768;
 
   /** Enough for 24 nodes. */
-  private static final int PORT_COUNT = 250;
+  static final int PORT_COUNT = 250;
+
+  /**
+   * A program that starts later would take a reserved port that no node has bound yet. These are
+   * the default ports of PostgreSQL, of a local cluster, of HTTP and of Kafka.
+   */
+  private static final RangeSet<Integer> DEFAULT_PORTS =
+      ImmutableRangeSet.<Integer>builder()
+          .add(Range.singleton(5432))
+          .add(
+              Range.closedOpen(
+                  ClusterLayout.DEFAULT_BASE_PORT,
+                  ClusterLayout.DEFAULT_BASE_PORT + ClusterLayout.PORT_COUNT))
+          .add(Range.singleton(8080))
+          .add(Range.closed(9092, 9093))
+          .build();
 
   private final ServerSocket reservation;
 
@@ -32,14 +50,7 @@ public final class PortRange implements AutoCloseable {
   }
 
   public static PortRange reserve() {
-    List<Integer> basePorts =
-        new ArrayList<>(
-            IntStream.iterate(
-                    FIRST_PORT,
-                    port -> port + PORT_COUNT <= EPHEMERAL_PORT,
-                    port -> port + PORT_COUNT)
-                .boxed()
-                .toList());
+    List<Integer> basePorts = new ArrayList<>(listBasePorts());
     Collections.shuffle(basePorts);
     for (int basePort : basePorts) {
       Optional<ServerSocket> reservation = tryBind(basePort + PORT_COUNT - 1);
@@ -54,6 +65,14 @@ public final class PortRange implements AutoCloseable {
     throw new LogLakeException(
         ErrorCode.UNAVAILABLE,
         "No %d consecutive ports are free below %d".formatted(PORT_COUNT, EPHEMERAL_PORT));
+  }
+
+  static List<Integer> listBasePorts() {
+    return IntStream.iterate(
+            FIRST_PORT, port -> port + PORT_COUNT <= EPHEMERAL_PORT, port -> port + PORT_COUNT)
+        .filter(port -> !DEFAULT_PORTS.intersects(Range.closedOpen(port, port + PORT_COUNT)))
+        .boxed()
+        .toList();
   }
 
   public int getBasePort() {
