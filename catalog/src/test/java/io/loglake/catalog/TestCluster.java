@@ -42,6 +42,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -79,6 +80,9 @@ public final class TestCluster implements AutoCloseable {
 
   /** Each action delivers a submission whose sender has timed out, and waits for its outcome. */
   public final List<Runnable> delayedSubmissions = new CopyOnWriteArrayList<>();
+
+  /** Runs before a caller receives a reply. An exception replaces the reply. */
+  public volatile Consumer<RpcMethod> replyListener = _ -> {};
 
   volatile Duration voteReplyDelay = Duration.ZERO;
   volatile boolean delaysPreVotes;
@@ -360,6 +364,7 @@ public final class TestCluster implements AutoCloseable {
                   : Runnable::run)
           .thenApply(
               reply -> {
+                replyListener.accept(method);
                 if (method.equals(CatalogProtocol.SUBMIT)
                     && submitRepliesToLose.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
                   throw new LogLakeException(ErrorCode.UNAVAILABLE, "Reply is lost");

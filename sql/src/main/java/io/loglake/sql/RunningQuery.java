@@ -65,8 +65,8 @@ final class RunningQuery implements BatchStream {
         });
   }
 
-  /** Runs {@code action} as a query without a result. */
-  void runToCompletion(Consumer<PlanRunner> action) {
+  /** Runs {@code action} as a query without a result. Once it returns, no abort is recorded. */
+  synchronized void runToCompletion(Consumer<PlanRunner> action) {
     startQuery(
         _ -> {
           action.accept(runner);

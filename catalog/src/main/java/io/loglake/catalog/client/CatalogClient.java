@@ -329,23 +329,30 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
 
   @Override
   public CommandResult submitRequest(CatalogStateMachine.Request request) {
-    SubmitReply reply = leaderCaller.retryOnLeader(leader -> submitTo(leader, request));
-    if (reply.result().errorCode() == ErrorCode.UNAVAILABLE) {
-      synchronizeActiveReplica();
-      reply = leaderCaller.retryOnLeader(leader -> submitTo(leader, request));
+    var attempts = new SubmissionAttempts();
+    try {
+      SubmitReply reply = leaderCaller.retryOnLeader(leader -> submitTo(leader, request, attempts));
+      if (reply.result().errorCode() == ErrorCode.UNAVAILABLE) {
+        synchronizeActiveReplica();
+        reply = leaderCaller.retryOnLeader(leader -> submitTo(leader, request, attempts));
+      }
+      if (!applyUpdate(reply.update())) {
+        synchronizeReplica();
+      }
+      return reply.result();
+    } catch (RuntimeException failure) {
+      throw attempts.convertFailure(LogLakeException.from(failure));
     }
-    if (!applyUpdate(reply.update())) {
-      synchronizeReplica();
-    }
-    return reply.result();
   }
 
-  private SubmitReply submitTo(String address, CatalogStateMachine.Request request) {
+  private SubmitReply submitTo(
+      String address, CatalogStateMachine.Request request, SubmissionAttempts attempts) {
+    CatalogProtocol.Deadline deadline = leaderClock.createDeadline(SUBMIT_TIMEOUT);
+    attempts.recordAttempt(deadline);
     return router.callAndWait(
         address,
         CatalogProtocol.SUBMIT,
-        new CatalogProtocol.Submission(
-            state.getPosition(), request, leaderClock.createDeadline(SUBMIT_TIMEOUT)),
+        new CatalogProtocol.Submission(state.getPosition(), request, deadline),
         SUBMIT_TIMEOUT,
         SubmitReply.class);
   }
@@ -457,7 +464,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
         new CatalogStateMachine.Request(
             "",
             new Command.Suspend(
-                catalogId, ObjectPaths.createRandomId(new SecureRandom()), true, reason)));
+                catalogId, ObjectPaths.createRandomId(new SecureRandom()), true, reason)),
+        new SubmissionAttempts());
     return new Suspension(true, reason, 0).createError();
   }
 

@@ -96,9 +96,11 @@ final class LeaderCaller {
     }
   }
 
-  /** A member that is starting or stopping can fail with an internal error. */
+  /** A member that is starting or stopping can fail with an internal error, or cancel a call. */
   private static boolean isRetryable(LogLakeException exception) {
     return exception.getErrorCode() == ErrorCode.UNAVAILABLE
-        || exception.getErrorCode() == ErrorCode.INTERNAL_ERROR;
+        || exception.getErrorCode() == ErrorCode.INTERNAL_ERROR
+        || (exception.getErrorCode() == ErrorCode.QUERY_CANCELED
+            && !Thread.currentThread().isInterrupted());
   }
 }

@@ -413,13 +413,15 @@ public abstract class AbstractCatalog implements Catalog {
     return batch;
   }
 
+  /** Throws only {@code UNAVAILABLE}: any other code would mean that nothing was committed. */
   protected void confirmDurability(Incarnation incarnation, boolean allowsFullStore) {
     try {
       awaitDefinitionBackup(incarnation);
-    } catch (LogLakeException exception) {
-      if (exception.getErrorCode() != ErrorCode.DISK_FULL || !allowsFullStore) {
+    } catch (RuntimeException exception) {
+      if (LogLakeException.from(exception).getErrorCode() != ErrorCode.DISK_FULL
+          || !allowsFullStore) {
         throw new LogLakeException(
-            exception.getErrorCode(),
+            ErrorCode.UNAVAILABLE,
             "The change is in effect, but the object store has no catalog backup of it yet: "
                 + exception.getMessage(),
             exception);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatalogStateMachine {
   /** How long a result is remembered, so that a retry receives it again. */
-  static final long RESULT_RETENTION_MILLIS = 600_000;
+  public static final long RESULT_RETENTION_MILLIS = 600_000;
 
   private static final long MAX_DELTA_LOG_BYTES = 16 << 20;
 

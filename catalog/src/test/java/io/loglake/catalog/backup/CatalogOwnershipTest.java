@@ -306,7 +306,7 @@ class CatalogOwnershipTest {
       store.isFull = true;
 
       TestTables.assertFailsWith(
-          ErrorCode.DISK_FULL,
+          ErrorCode.UNAVAILABLE,
           () ->
               client.commitTransaction(
                   batch ->
@@ -319,7 +319,7 @@ class CatalogOwnershipTest {
                               List.of(),
                               List.of()))));
       TestTables.assertFailsWith(
-          ErrorCode.DISK_FULL, () -> client.commitTransaction(DefinitionBatch::requireBackup));
+          ErrorCode.UNAVAILABLE, () -> client.commitTransaction(DefinitionBatch::requireBackup));
 
       waitUntil(() -> listPaths("tables/").isEmpty());
     }

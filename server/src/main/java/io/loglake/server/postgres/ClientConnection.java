@@ -73,7 +73,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void terminateConnection(QueryProtocol current, LogLakeException cause) {
-    submitTask(0, () -> writer.closeWithError(cause));
+    submitTask(0, () -> closeWithError(cause));
     current.abandonRequests();
     // A client that does not read would otherwise block the task above.
     channel
@@ -88,11 +88,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       submitTask(
           0,
           () ->
-              writer.closeWithError(
+              closeWithError(
                   new LogLakeException(
                       ErrorCode.ADMIN_SHUTDOWN,
                       "The node is shutting down: reconnect to another query node")));
     }
+  }
+
+  /** The channel closes later, and a statement that arrives until then must not run. */
+  private void closeWithError(LogLakeException cause) {
+    QueryProtocol current = protocol;
+    if (current != null) {
+      current.abandonRequests();
+    }
+    writer.closeWithError(current == null ? cause : current.createFatalError(cause));
   }
 
   @Override
@@ -206,7 +215,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
           current.finishRequest();
         }
       } catch (RuntimeException | Error failure) {
-        writer.closeWithError(LogLakeException.from(failure));
+        closeWithError(LogLakeException.from(failure));
       }
     }
   }

@@ -36,6 +36,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   private boolean isSkippingUntilSync;
   private boolean isInRequest;
   private boolean isIdle;
+  private boolean mayHaveUnreportedCommit;
   private volatile boolean isAbandoned;
   private volatile boolean isCancelable;
   private int positionOffset;
@@ -72,6 +73,16 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   void abandonRequests() {
     isAbandoned = true;
     session.cancelStatement();
+  }
+
+  /** Returns the error that ends the connection for {@code cause}. */
+  LogLakeException createFatalError(LogLakeException cause) {
+    return mayHaveUnreportedCommit
+        ? new LogLakeException(
+            ErrorCode.UNAVAILABLE,
+            "The last request may have committed its changes: " + cause.getMessage(),
+            cause)
+        : cause;
   }
 
   /** Precedes every wait for the client, so that no authorization or snapshot outlasts one. */
@@ -152,8 +163,10 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     isIdle = false;
     isSkippingUntilSync = false;
     positionOffset = 0;
+    boolean wasInTransaction = session.isInTransaction();
     try {
       request.run();
+      mayHaveUnreportedCommit |= wasInTransaction && !session.isInTransaction();
     } catch (RuntimeException failure) {
       portals.recordFailure();
       session.recordFailure();
@@ -161,6 +174,8 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
         portals.endTransaction(false);
       }
       if (isAbandoned) {
+        mayHaveUnreportedCommit |=
+            LogLakeException.from(failure).getErrorCode() == ErrorCode.UNAVAILABLE;
         return;
       }
       writer.writeError("ERROR", LogLakeException.from(failure), positionOffset);
@@ -211,6 +226,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     session.takeNotices().forEach(writer::writeNotice);
     writer.writeMessage('Z', output -> output.writeByte(isInTransaction ? 'T' : 'I'));
     isIdle = true;
+    mayHaveUnreportedCommit = false;
     writer.flushWithBackpressure();
     finishRequest();
   }
