@@ -352,19 +352,24 @@ final class CompactionPlanner implements AutoCloseable {
         expiringFiles.stream()
             .filter(
                 file ->
-                    !files.isSuspended(file, nowMillis)
-                        && (RetentionPolicy.isFullyExpired(file, expiryMillis)
+                    (RetentionPolicy.isFullyExpired(file, expiryMillis)
                             || !files.isUnreadable(file, nowMillis))
                         && (file.level() > 0 || !files.isBusy(file)))
             .toList();
     if (files.areJobsFailing()) {
       return splitRetention(
-              inputs.stream().filter(file -> !files.isBusy(file)).toList(), expiryMillis)
+              inputs.stream()
+                  .filter(file -> !files.isBusy(file) && !files.isSuspended(file, nowMillis))
+                  .toList(),
+              expiryMillis)
           .map(group -> JobPlan.createRetention(group, retention, expiryMillis))
           .toList();
     }
-    // Waiting for running merges lets one commit remove a whole partition.
-    return inputs.isEmpty() || inputs.stream().anyMatch(files::isBusy)
+    // Waiting for running merges lets one commit remove a whole partition. For the same reason it
+    // takes the files that a DELETE has reserved, which then waits for it.
+    return inputs.isEmpty()
+            || inputs.stream()
+                .anyMatch(file -> files.isBusy(file) || files.isRetryDelayed(file, nowMillis))
         ? List.of()
         : List.of(JobPlan.createRetention(inputs, retention, expiryMillis));
   }

@@ -118,8 +118,11 @@ final class MergeCandidates {
   }
 
   boolean isSuspended(DataFile file, long nowMillis) {
-    return retryMillisByPath.getOrDefault(file.path(), nowMillis) > nowMillis
-        || reservations.isReserved(file);
+    return isRetryDelayed(file, nowMillis) || reservations.isReserved(file);
+  }
+
+  boolean isRetryDelayed(DataFile file, long nowMillis) {
+    return retryMillisByPath.getOrDefault(file.path(), nowMillis) > nowMillis;
   }
 
   boolean isUnreadable(DataFile file, long nowMillis) {

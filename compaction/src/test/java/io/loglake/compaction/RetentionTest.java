@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
@@ -63,6 +64,23 @@ class RetentionTest {
       assertThat(harness.getTable().getVersion()).isEqualTo(version);
       assertThat(harness.readRows()).isEqualTo(expected);
       assertThat(harness.verifyTable().problems()).isEmpty();
+    }
+  }
+
+  @Test
+  void dropsAWholeDayWhileADeleteHasReservedOneOfItsFiles() {
+    try (CompactionHarness harness = new CompactionHarness(Map.of())) {
+      DataFile reserved = harness.appendRows(100, NOW_MILLIS - 10 * DAY_MILLIS);
+      harness.appendRows(100, NOW_MILLIS - 10 * DAY_MILLIS);
+      harness
+          .getPlanner()
+          .getReservations()
+          .handleRequest(Json.encode(new FileReservations.Request("1", List.of(reserved.path()))));
+      harness.catalog.setTableOptions("events", Map.of("retention", "3d"));
+
+      harness.runJobs(Duration.ZERO);
+
+      assertThat(harness.listFiles()).isEmpty();
     }
   }
 

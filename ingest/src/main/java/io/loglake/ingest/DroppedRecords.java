@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     an earlier version stored the value
  * @param endPositions the fingerprints of {@code endOffsets}
  * @param startPositions the fingerprints of {@code startOffsets}
+ * @param lacksEndOffsets whether Kafka did not report the end of some partition, which then has the
+ *     table's committed offset
  */
 public record DroppedRecords(
     long tableId,
@@ -28,7 +30,8 @@ public record DroppedRecords(
     @Nullable Map<Integer, Long> startOffsets,
     @Nullable Map<Integer, Long> observedOffsets,
     Map<Integer, SourcePosition> endPositions,
-    Map<Integer, SourcePosition> startPositions) {
+    Map<Integer, SourcePosition> startPositions,
+    boolean lacksEndOffsets) {
   /** A value of an earlier version has no fingerprints. */
   public DroppedRecords {
     endPositions = Objects.requireNonNullElse(endPositions, Map.of());

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A table's topic at CREATE TABLE. The table starts there, so records that leave Kafka before a
  * writer first reads the topic stop their partition.
  *
- * @param offsetsByPartition the earliest offsets; empty if unknown, or if LogLake trims the topic
+ * @param offsetsByPartition the earliest offsets; empty if unknown
  * @param topicName null if an earlier version stored the value
  * @param positions the fingerprints of the offsets that kafka_start selected
  */

@@ -1,5 +1,6 @@
 package io.loglake.ingest;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.TopicStart;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -10,20 +11,39 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the offsets at which a new table starts in an existing topic. */
 final class StartOffsets {
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(10);
 
+  /** A client's clock may be ahead by this much. */
+  private static final Duration MAX_START_DELAY = Duration.ofSeconds(5);
+
   private StartOffsets() {}
+
+  /** Returns once the time of {@code start} has passed. A later time has no offset yet. */
+  static void waitForStartTime(@Nullable TopicStart start) {
+    if (start instanceof TopicStart.AtTime(Instant time)) {
+      Instant now = Instant.now();
+      if (time.isAfter(now.plus(MAX_START_DELAY))) {
+        throw new LogLakeException(
+            ErrorCode.INVALID_PARAMETER_VALUE,
+            "kafka_start is in the future, where no offset is known yet: time=%s, now=%s"
+                .formatted(time, now));
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.between(now, time));
+    }
+  }
 
   /**
    * Returns an offset for every partition. One that {@code start} omits gets its earliest offset.
+   * The records of open transactions count like any others.
    */
   static TopicStart.AtOffsets resolveStart(
       SourceTopics topics, SourceTopics.Topic topic, TopicStart start) {
     List<Long> earliest = listAllOffsets(topics, topic, OffsetSpec.earliest());
-    List<Long> latest = listAllOffsets(topics, topic, OffsetSpec.latest());
+    List<Long> latest = listEndOffsets(topics, topic);
     List<Long> found =
         switch (start) {
           case TopicStart.Earliest _, TopicStart.AtOffsets _ -> earliest;
@@ -63,16 +83,26 @@ final class StartOffsets {
     return new TopicStart.AtOffsets(offsets);
   }
 
+  /** Returns the end of every partition, or throws {@code UNAVAILABLE}. */
+  static List<Long> listEndOffsets(SourceTopics topics, SourceTopics.Topic topic) {
+    return requireAllOffsets(
+        topic, topics.getOffsets().listCurrentEndOffsets(topic, Map.of(), OFFSET_TIMEOUT));
+  }
+
   private static List<Long> listAllOffsets(
       SourceTopics topics, SourceTopics.Topic topic, OffsetSpec specification) {
-    Map<Integer, Long> offsets =
-        new TreeMap<>(topics.getOffsets().listOffsets(topic, specification, OFFSET_TIMEOUT));
-    if (offsets.size() < topic.partitionCount()) {
+    return requireAllOffsets(
+        topic, topics.getOffsets().listUncommittedOffsets(topic, specification, OFFSET_TIMEOUT));
+  }
+
+  private static List<Long> requireAllOffsets(
+      SourceTopics.Topic topic, Map<Integer, Long> offsets) {
+    if (offsets.size() != topic.partitionCount()) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,
-          "kafka_start needs the offsets of all partitions of topic %s; retry: partitionCount=%d, reachableCount=%d"
+          "The start of a table needs the offsets of all partitions of topic %s; retry: partitionCount=%d, reachableCount=%d"
               .formatted(topic.name(), topic.partitionCount(), offsets.size()));
     }
-    return List.copyOf(offsets.values());
+    return List.copyOf(new TreeMap<>(offsets).values());
   }
 }

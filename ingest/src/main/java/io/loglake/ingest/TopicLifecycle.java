@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class TopicLifecycle {
     if (!options.hasTopic()) {
       return;
     }
+    StartOffsets.waitForStartTime(options.start());
     SourceTopics.Topic topic = topics.findTopic(options.kafkaTopic()).orElse(null);
     if (topic == null) {
       if (options.start() instanceof TopicStart.AtOffsets) {
@@ -75,11 +77,21 @@ public final class TopicLifecycle {
               .formatted(topic.name()));
     }
     topics.completeCreation(topic);
+    if (!(options.start() instanceof TopicStart.Latest) && topics.isOwnedTopic(topic)) {
+      new TrimLock(catalog, topic.name()).addTableCreation(batch);
+    }
     boolean wasRenamed = batch.findProperty(getRenameKey(table)).isPresent();
     if (wasRenamed) {
       batch.setProperty(getRenameKey(table), null);
     }
-    if (options.start() == null && hasRecordsOfUnknownTable(topic, wasRenamed)) {
+    if (wasRenamed
+        && options.start() == null
+        && !table.options().containsKey(TableOptions.KAFKA_TOPIC)) {
+      requireUnsharedTopic(table, batch);
+    }
+    if (options.start() == null
+        && (hasRecordsOfUnknownTable(topic, wasRenamed)
+            || hasRecordsOfIncompleteDrop(table, topic))) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE,
           "Topic %s holds records that may belong to a dropped table. To read them, add the table option kafka_start = 'earliest'; otherwise use 'latest', choose another kafka_topic or delete the topic"
@@ -174,6 +186,40 @@ public final class TopicLifecycle {
     }
   }
 
+  /** A renamed table keeps the topic of its first name, which is also the new table's default. */
+  private void requireUnsharedTopic(TableDefinition table, DefinitionBatch batch) {
+    // A table that the batch drops has stored its end offsets under its new name.
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      if (Stream.concat(
+              batch.listTables().stream(),
+              snapshot.getTables().stream().map(TableSnapshot::getDefinition))
+          .anyMatch(
+              other ->
+                  other.tableId() != table.tableId()
+                      && SourceTopics.getTopicName(other).equals(table.name()))) {
+        throw new LogLakeException(
+            ErrorCode.INVALID_PARAMETER_VALUE,
+            "Topic %s belongs to the table that was renamed from %s. Choose another kafka_topic, or share the topic with the table option kafka_start = 'latest' or 'earliest'"
+                .formatted(table.name(), table.name()));
+      }
+    }
+  }
+
+  /** Detects unsaved records that may be older than a DROP TABLE that did not reach Kafka. */
+  private boolean hasRecordsOfIncompleteDrop(TableDefinition table, SourceTopics.Topic topic) {
+    if (!(DroppedRecords.openProperty(catalog, table).read().value()
+            instanceof DroppedRecords dropped
+        && dropped.lacksEndOffsets()
+        && dropped.topicId().equals(topic.topicId()))) {
+      return false;
+    }
+    Map<Integer, Long> startOffsets = dropped.getStartOffsets(catalog, table);
+    List<Long> endOffsets = StartOffsets.listEndOffsets(topics, topic);
+    return IntStream.range(0, endOffsets.size())
+        .anyMatch(
+            partition -> endOffsets.get(partition) > startOffsets.getOrDefault(partition, 0L));
+  }
+
   private void checkDeletedOffsets(
       TableDefinition table,
       SourceTopics.Topic topic,
@@ -187,7 +233,7 @@ public final class TopicLifecycle {
         batch,
         new InitialOffsets(
             topic.topicId(),
-            !topics.isOwnedTopic(topic) && earliestOffsets.size() == topic.partitionCount()
+            requiredOffsets.isEmpty() && earliestOffsets.size() == topic.partitionCount()
                 ? earliestOffsets
                 : Map.of(),
             topic.name()));
@@ -345,6 +391,7 @@ public final class TopicLifecycle {
                         .map(InitialOffsets::topicId))
             .orElse(null);
     Map<Integer, SourcePosition> endPositions = new HashMap<>();
+    boolean lacksEndOffsets = true;
     try {
       String topicName = SourceTopics.getTopicName(definition);
       Optional<SourceTopics.Topic> topic = topics.findTopic(topicName);
@@ -361,6 +408,9 @@ public final class TopicLifecycle {
                 .fetchPositions(
                     topics.getOffsets().listCurrentEndOffsets(found, positions, FAILOVER_TIMEOUT),
                     FAILOVER_TIMEOUT));
+        lacksEndOffsets =
+            endPositions.size()
+                < Math.max(1, Math.max(found.partitionCount(), table.getSourcePositions().size()));
       }
     } catch (LogLakeException exception) {
       LOG.warn(
@@ -422,6 +472,7 @@ public final class TopicLifecycle {
             startOffsets,
             observedOffsets,
             endPositions,
-            startPositions));
+            startPositions,
+            lacksEndOffsets));
   }
 }

@@ -31,7 +31,8 @@ class VersionedPropertyTest {
     assertThat(
             decodeVersion1(
                 "{'tableId':1,'topicId':'id','endOffsets':{'0':4}}", DroppedRecords.class))
-        .isEqualTo(new DroppedRecords(1, "id", Map.of(0, 4L), null, null, Map.of(), Map.of()));
+        .isEqualTo(
+            new DroppedRecords(1, "id", Map.of(0, 4L), null, null, Map.of(), Map.of(), false));
     assertThat(
             decodeVersion1(
                 "{'topicId':'id','offsetsByPartition':{'0':4},'topicName':'t'}",

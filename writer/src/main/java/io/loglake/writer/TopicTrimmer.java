@@ -13,6 +13,7 @@ import io.loglake.ingest.IngestSettings;
 import io.loglake.ingest.PositionFingerprints;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.StoppedPartition;
+import io.loglake.ingest.TrimLock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -122,7 +123,9 @@ final class TopicTrimmer {
           foundTopic.ifPresent(context.topics()::completeCreation);
           foundTopic
               .filter(context.topics()::isOwnedTopic)
-              .ifPresent(topic -> trimTopic(topic, tablesOfTopic.getValue(), backup, newestBackup));
+              .ifPresent(
+                  topic ->
+                      trimTopic(topic, latest, tablesOfTopic.getValue(), backup, newestBackup));
         } catch (LogLakeException exception) {
           LOG.warn("Cannot trim topic {}: {}", tablesOfTopic.getKey(), exception.getMessage());
           isComplete = false;
@@ -146,7 +149,11 @@ final class TopicTrimmer {
   }
 
   private void trimTopic(
-      SourceTopics.Topic topic, List<TableSnapshot> tables, Backup backup, Backup newestBackup) {
+      SourceTopics.Topic topic,
+      CatalogSnapshot snapshot,
+      List<TableSnapshot> tables,
+      Backup backup,
+      Backup newestBackup) {
     List<Map<Integer, SourcePosition>> bounds =
         tables.stream()
             .flatMap(
@@ -193,8 +200,11 @@ final class TopicTrimmer {
               fingerprints.findIntactPartitions(
                   Maps.filterKeys(table.getSourcePositions(), offsets::containsKey)));
     }
+    TrimLock lock = new TrimLock(context.catalog(), topic.name());
     if (!offsets.isEmpty()) {
-      context.topics().deleteRecords(topic, offsets);
+      lock.runTrim(snapshot, () -> context.topics().deleteRecords(topic, offsets));
+    } else if (trimmablePartitions.isEmpty()) {
+      lock.releaseAbandonedLock(snapshot);
     }
     if (offsets.size() < trimmablePartitions.size()) {
       throw new LogLakeException(

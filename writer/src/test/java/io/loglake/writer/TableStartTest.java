@@ -4,14 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.config.Settings;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
+import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.TopicLifecycle;
+import io.loglake.ingest.TrimLock;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -20,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** CREATE TABLE fixes where a table starts, even if it is renamed before a writer runs. */
 class TableStartTest {
@@ -99,6 +111,187 @@ class TableStartTest {
     cluster.startWriter("a");
 
     cluster.assertIds("first", LongStream.range(3, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsAfterTheRecordsBehindAnOpenTransaction(boolean startsAtTime) {
+    String name = "open_" + startsAtTime;
+    cluster.createForeignTopic(name, Map.of());
+    try (var producer = cluster.createProducer(Map.of("transactional.id", name))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      Futures.await(producer.send(TestCluster.createRecord(name, 0, "{\"id\":-1}")));
+      cluster.produceIds(name, 1, 0, 5);
+      createTable(
+          name,
+          Map.of("kafka_start", startsAtTime ? Instant.now().plusMillis(10).toString() : "latest"));
+      producer.commitTransaction();
+    }
+    cluster.produceIds(name, 1, 5, 8);
+
+    cluster.startWriter("a");
+
+    cluster.assertIds(name, LongStream.range(5, 8));
+  }
+
+  @Test
+  void refusesAStartInTheFuture() {
+    assertThatThrownBy(
+            () ->
+                createTable(
+                    "future", Map.of("kafka_start", Instant.now().plusSeconds(3600).toString())))
+        .hasMessageContaining("in the future");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void needsAStartIfADropWithoutKafkaLeftUnsavedRecords(boolean hasUnsavedRecords) {
+    String name = "outage_" + hasUnsavedRecords;
+    createTable(name, ONE_PARTITION);
+    cluster.produceIds(name, 1, 0, 2);
+    cluster.startWriter("a");
+    cluster.assertIds(name, LongStream.range(0, 2));
+    cluster.stopWriter("a");
+    cluster.produceIds(name, 1, 2, hasUnsavedRecords ? 4 : 2);
+    try (SourceTopics unreachable =
+        new SourceTopics(
+            Settings.DEFAULTS,
+            cluster.catalog,
+            _ -> {
+              throw new LogLakeException(ErrorCode.UNAVAILABLE, "Injected failure");
+            })) {
+      new TopicLifecycle(cluster.catalog, unreachable).prepareDrop(cluster.getTable(name));
+    }
+    cluster.catalog.dropTable(name);
+
+    if (hasUnsavedRecords) {
+      assertThatThrownBy(() -> createTable(name, Map.of()))
+          .hasMessageContaining("may belong to a dropped table");
+    }
+    createTable(name, hasUnsavedRecords ? Map.of("kafka_start", "latest") : Map.of());
+    cluster.produceIds(name, 1, 4, 6);
+
+    cluster.startWriter("a");
+    cluster.assertIds(name, LongStream.range(4, 6));
+  }
+
+  @Test
+  void sharesTheTopicOfARenamedTableOnlyOnRequest() {
+    createTable("current", ONE_PARTITION);
+    cluster.produceIds("current", 1, 0, 3);
+    assertThatThrownBy(
+            () ->
+                cluster.catalog.changeDefinitions(
+                    batch -> {
+                      addRename(batch, "current", "archive");
+                      batch.dropTable("archive");
+                      addCreation(batch, "current", Map.of());
+                    }))
+        .hasMessageContaining("was renamed from current");
+    cluster.catalog.changeDefinitions(batch -> addRename(batch, "current", "archive"));
+
+    assertThatThrownBy(() -> createTable("current", Map.of()))
+        .hasMessageContaining("was renamed from current");
+    createTable("current", Map.of("kafka_topic", "current"));
+
+    cluster.startWriter("a");
+    cluster.assertIds("current", LongStream.range(0, 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trimsNothingOfATableThatIsCreatedDuringThePass(boolean startsAtEarliest) {
+    String topic = "raced_" + startsAtEarliest;
+    createTable(topic, ONE_PARTITION);
+    cluster.produceIds(topic, 1, 0, 10);
+    Map<String, String> options =
+        startsAtEarliest
+            ? Map.of("kafka_topic", topic, "kafka_start", "earliest")
+            : Map.of("kafka_topic", topic);
+    cluster.startWriter("a");
+    cluster.assertIds(topic, LongStream.range(0, 10));
+    cluster.stopWriter("a");
+    AtomicBoolean isFirstPass = new AtomicBoolean(true);
+    CompletableFuture<Void> firstPassEnd = new CompletableFuture<>();
+    Catalog racingCatalog =
+        WriterTest.intercept(
+            Catalog.class,
+            cluster.catalog.createClient("b"),
+            "openLatestSnapshot",
+            (call, _) -> {
+              Object snapshot = call.call();
+              if (isTrimPass() && isFirstPass.getAndSet(false)) {
+                createTable("copy", options);
+              }
+              return snapshot;
+            });
+    Catalog delayedCatalog =
+        WriterTest.intercept(
+            Catalog.class,
+            racingCatalog,
+            "getBackupSnapshotId",
+            (call, _) -> {
+              if (isTrimPass() && !isFirstPass.get()) {
+                firstPassEnd.complete(null);
+              }
+              return call.call();
+            });
+    // The new table gets no position, and so reads nothing, before the pass has ended.
+    Catalog writerCatalog =
+        WriterTest.intercept(
+            Catalog.class,
+            delayedCatalog,
+            "resetSourcePositions",
+            (call, _) -> {
+              Futures.await(firstPassEnd);
+              return call.call();
+            });
+
+    cluster.startWriter("b", writerCatalog, cluster.store, Map.of("kafka.trim_delay", "0s"));
+
+    assertThat(firstPassEnd).succeedsWithin(Duration.ofMinutes(2));
+    cluster.assertIds("copy", LongStream.range(0, 10));
+  }
+
+  @Test
+  void checksTheStartOfATableAfterARunningTrimHasEnded() {
+    createTable("locked", ONE_PARTITION);
+    cluster.produceIds("locked", 1, 0, 10);
+    CompletableFuture<Void> creationStart = new CompletableFuture<>();
+    CompletableFuture<Void> creation = new CompletableFuture<>();
+
+    try (CatalogSnapshot snapshot = cluster.catalog.openLatestSnapshot()) {
+      new TrimLock(cluster.catalog, "locked")
+          .runTrim(
+              snapshot,
+              () -> {
+                var _ =
+                    creation.completeAsync(
+                        () -> {
+                          creationStart.complete(null);
+                          createTable(
+                              "copy", Map.of("kafka_topic", "locked", "kafka_start", "earliest"));
+                          return null;
+                        });
+                Futures.await(creationStart);
+                assertThat(Futures.awaitCompletion(creation, Duration.ofMillis(500))).isFalse();
+                cluster.topics.deleteRecords(
+                    cluster.topics.findTopic("locked").orElseThrow(), Map.of(0, 9L));
+              });
+    }
+
+    Futures.await(creation);
+    cluster.startWriter("a");
+    cluster.assertIds("copy", LongStream.of(9));
+  }
+
+  private static boolean isTrimPass() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames.anyMatch(
+                    frame -> frame.getClassName().equals(TopicTrimmer.class.getName())));
   }
 
   @Test
