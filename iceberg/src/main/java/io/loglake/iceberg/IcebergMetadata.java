@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFiles;
@@ -137,8 +138,12 @@ final class IcebergMetadata {
     };
   }
 
-  /** Returns the manifest and the manifest list of a snapshot by file name. */
-  static Map<String, byte[]> createManifests(TableSnapshot table, long snapshotId) {
+  /**
+   * Returns the manifest and the manifest list of a snapshot by file name. {@code signer} returns
+   * the text that follows the size in the location of a data file, given its path.
+   */
+  static Map<String, byte[]> createManifests(
+      TableSnapshot table, long snapshotId, UnaryOperator<String> signer) {
     TableDefinition definition = table.getDefinition();
     List<DataFile> files = table.findFiles(BucketRange.ALL, TimeRange.ALL);
     if (files.size() > MAX_FILE_COUNT) {
@@ -163,7 +168,7 @@ final class IcebergMetadata {
       try (writer) {
         files.stream()
             .sorted(Comparator.comparing(DataFile::path))
-            .forEach(file -> writer.add(convertFile(definition, file)));
+            .forEach(file -> writer.add(convertFile(definition, file, signer.apply(file.path()))));
       }
       writeManifestList(manifestList, snapshotId, writer.toManifestFile());
     } catch (IOException exception) {
@@ -234,7 +239,8 @@ final class IcebergMetadata {
     }
   }
 
-  private static org.apache.iceberg.DataFile convertFile(TableDefinition table, DataFile file) {
+  private static org.apache.iceberg.DataFile convertFile(
+      TableDefinition table, DataFile file, String signature) {
     Column timeColumn = table.schema().getColumn(table.schema().timeFieldId());
     TimeRange times = file.times();
     boolean hasBounds =
@@ -253,7 +259,12 @@ final class IcebergMetadata {
     // The size is part of the key, because the object store does not report sizes.
     return DataFiles.builder(PartitionSpec.unpartitioned())
         .withPath(
-            getTableLocation(table.tableId()) + "/data/" + file.sizeBytes() + "/" + file.path())
+            getTableLocation(table.tableId())
+                + "/data/"
+                + file.sizeBytes()
+                + signature
+                + "/"
+                + file.path())
         .withFormat(FileFormat.PARQUET)
         .withFileSizeInBytes(file.sizeBytes())
         .withMetrics(

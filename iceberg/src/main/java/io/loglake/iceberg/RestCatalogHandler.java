@@ -164,7 +164,7 @@ public final class RestCatalogHandler implements HttpHandler {
             "User \"%s\" has no SELECT privilege on table \"%s\""
                 .formatted(user.userName(), tableName));
       }
-      S3Credentials.AccessKey key = credentials.issueKey(table.getDefinition().tableId(), user);
+      S3Credentials.AccessKey key = credentials.issueKey(table.getDefinition(), user);
       String endpoint =
           (exchange instanceof HttpsExchange ? "https://" : "http://")
               + exchange.getRequestHeaders().getFirst("Host");

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.sun.net.httpserver.HttpExchange;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import java.security.MessageDigest;
 import java.time.Clock;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -34,12 +36,13 @@ import java.util.stream.Collectors;
 public final class S3Credentials {
   static final Duration LIFETIME = Duration.ofHours(12);
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(15);
+  private static final int FILE_SIGNATURE_BYTES = 12;
   private static final BaseEncoding NAME_ENCODING = BaseEncoding.base16();
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
   private static final Pattern AUTHORIZATION =
       Pattern.compile(
-          "AWS4-HMAC-SHA256 Credential=(?<keyId>(?<tableId>\\d{1,18})-(?<expiry>\\d{1,18})-(?<user>(?:[0-9A-F]{2}){1,256}+))/(?<scope>\\d{8}/[\\w-]+/s3/aws4_request), ?SignedHeaders=(?<headers>[a-z0-9;-]+), ?Signature=(?<signature>[0-9a-f]{64})");
+          "AWS4-HMAC-SHA256 Credential=(?<keyId>(?<tableId>\\d{1,18})-(?<expiry>\\d{1,18})-(?<user>(?:[0-9A-F]{2}){1,256}+)(?:-(?<omittedColumnCount>\\d{1,9}))?)/(?<scope>\\d{8}/[\\w-]+/s3/aws4_request), ?SignedHeaders=(?<headers>[a-z0-9;-]+), ?Signature=(?<signature>[0-9a-f]{64})");
   private final String clusterSecret;
   private final Function<String, Optional<KeyOwner>> owners;
   private final Clock clock;
@@ -64,6 +67,11 @@ public final class S3Credentials {
       return isRestricted.getAsBoolean() ? latest.getErasureVersion() : 0;
     }
 
+    /** Returns the field ids of the stored columns that the user may not read. */
+    Set<Integer> listOmittedFieldIds(TableDefinition latest) {
+      return isRestricted.getAsBoolean() ? DroppedColumns.listFieldIds(latest) : Set.of();
+    }
+
     /** Omits the fingerprint. */
     @Override
     public String toString() {
@@ -71,8 +79,8 @@ public final class S3Credentials {
     }
   }
 
-  /** The user and the table of a key. */
-  record KeyScope(KeyOwner owner, long tableId) {}
+  /** The user and the table of a key, and how many omitted columns the table had at its issue. */
+  record KeyScope(KeyOwner owner, long tableId, int omittedColumnCount) {}
 
   /** A key pair. */
   record AccessKey(String id, String secret) {}
@@ -85,13 +93,15 @@ public final class S3Credentials {
     this.clock = clock;
   }
 
-  AccessKey issueKey(long tableId, KeyOwner owner) {
+  AccessKey issueKey(TableDefinition table, KeyOwner owner) {
+    int omittedColumnCount = owner.listOmittedFieldIds(table).size();
     String keyId =
-        tableId
+        table.tableId()
             + "-"
             + clock.instant().plus(LIFETIME).getEpochSecond()
             + "-"
-            + NAME_ENCODING.encode(owner.userName().getBytes(UTF_8));
+            + NAME_ENCODING.encode(owner.userName().getBytes(UTF_8))
+            + (omittedColumnCount == 0 ? "" : "-" + omittedColumnCount);
     return new AccessKey(keyId, deriveSecret(keyId, owner.passwordFingerprint()));
   }
 
@@ -164,7 +174,22 @@ public final class S3Credentials {
       throw new HttpFailure(
           403, "AccessDenied", "The key's user has no SELECT privilege on the table");
     }
-    return new KeyScope(owner, tableId);
+    return new KeyScope(
+        owner,
+        tableId,
+        Integer.parseInt(
+            Objects.requireNonNullElse(authorization.group("omittedColumnCount"), "0")));
+  }
+
+  /** Returns the proof that a snapshot from {@code minSnapshotId} on has the file {@code path}. */
+  String signFilePath(String path, long minSnapshotId) {
+    return HexFormat.of()
+        .formatHex(
+            computeHmac(
+                clusterSecret.getBytes(UTF_8),
+                String.join("\n", "data-file", path, Long.toString(minSnapshotId))),
+            0,
+            FILE_SIGNATURE_BYTES);
   }
 
   private String deriveSecret(String keyId, String fingerprint) {

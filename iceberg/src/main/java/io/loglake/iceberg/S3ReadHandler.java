@@ -13,10 +13,13 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.core.table.TimeRange;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Collection;
@@ -29,6 +32,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * S3's GetObject and HeadObject, in path style, for the files that {@link RestCatalogHandler}
@@ -39,7 +43,7 @@ public final class S3ReadHandler implements HttpHandler {
   private static final Pattern KEY =
       Pattern.compile(
           PATH_PREFIX
-              + "(?<tableId>\\d{1,18})/(?:snapshots/(?<snapshotId>\\d{1,18})/(?<name>[a-z.-]+)|data/(?<size>\\d{1,10})/(?<path>tables/\\w+/\\k<tableId>/[\\w-]+\\.parquet))");
+              + "(?<tableId>\\d{1,18})/(?:snapshots/(?<snapshotId>\\d{1,18})/(?<name>[a-z.-]+)|data/(?<size>\\d{1,10})(?:-(?<signature>[0-9a-f]+))?/(?<path>tables/\\w+/\\k<tableId>/[\\w-]+\\.parquet))");
   private static final Pattern RANGE =
       Pattern.compile("bytes=(?:(?<first>\\d{1,18})-(?<last>\\d{1,18})?|-(?<suffix>\\d{1,18}))");
   private static final int PIECE_BYTES = 1 << 20;
@@ -60,7 +64,8 @@ public final class S3ReadHandler implements HttpHandler {
   /** Bounds the memory of responses, which hold one piece each. */
   private final Semaphore downloadSlots = new Semaphore(MAX_DOWNLOAD_COUNT);
 
-  private record FileKey(String path, long sizeBytes, Set<Integer> zonedFieldIds) {}
+  private record FileKey(
+      String path, long sizeBytes, Set<Integer> zonedFieldIds, Set<Integer> omittedFieldIds) {}
 
   private record SnapshotKey(
       long tableId, long minSnapshotId, long snapshotId, boolean isTableMetadata) {}
@@ -86,7 +91,14 @@ public final class S3ReadHandler implements HttpHandler {
       if (!key.isTableMetadata) {
         return Map.copyOf(
             Maps.transformValues(
-                IcebergMetadata.createManifests(table, key.snapshotId), MetadataFile::wrapBytes));
+                IcebergMetadata.createManifests(
+                    table,
+                    key.snapshotId,
+                    path ->
+                        key.minSnapshotId == 0
+                            ? ""
+                            : "-" + credentials.signFilePath(path, key.minSnapshotId)),
+                MetadataFile::wrapBytes));
       }
       Collection<SnapshotHistory.Entry> history =
           SnapshotHistory.listEntries(
@@ -141,15 +153,19 @@ public final class S3ReadHandler implements HttpHandler {
       throw new HttpFailure(403, "AccessDenied", "The access key is for another table");
     }
     TableSnapshot table = getLatestTable(tableId);
+    long minSnapshotId = scope.owner().getFirstReadableSnapshotId(table);
     if (key.group("path") != null) {
+      checkNotErased(table, key.group("path"), key.group("signature"), minSnapshotId);
       sendDataFile(
           exchange,
           new FileKey(
-              key.group("path"), Long.parseLong(key.group("size")), listZonedFieldIds(table)));
+              key.group("path"),
+              Long.parseLong(key.group("size")),
+              listZonedFieldIds(table),
+              requireSameOmittedColumns(table, scope)));
       return;
     }
     long snapshotId = Long.parseLong(key.group("snapshotId"));
-    long minSnapshotId = scope.owner().getFirstReadableSnapshotId(table);
     if (snapshotId < minSnapshotId) {
       throw new HttpFailure(
           403,
@@ -160,14 +176,45 @@ public final class S3ReadHandler implements HttpHandler {
     boolean isTableMetadata = key.group("name").equals(TableMetadataJson.FILE_NAME);
     MetadataFile content =
         manifests
-            .get(
-                new SnapshotKey(
-                    tableId, isTableMetadata ? minSnapshotId : 0, snapshotId, isTableMetadata))
+            .get(new SnapshotKey(tableId, minSnapshotId, snapshotId, isTableMetadata))
             .get(key.group("name"));
     if (content == null) {
       throw createNoSuchKey();
     }
     sendRange(exchange, content.sizeBytes(), content.reader());
+  }
+
+  /**
+   * Refuses a file that may hold deleted rows. The signature saves a search of the table's files,
+   * and admits those that compaction has replaced since.
+   */
+  private void checkNotErased(
+      TableSnapshot latest, String path, @Nullable String signature, long minSnapshotId) {
+    if (minSnapshotId > 0
+        && !MessageDigest.isEqual(
+            credentials.signFilePath(path, minSnapshotId).getBytes(StandardCharsets.UTF_8),
+            Objects.requireNonNullElse(signature, "").getBytes(StandardCharsets.UTF_8))
+        && latest.findFiles(BucketRange.ALL, TimeRange.ALL).stream()
+            .noneMatch(file -> file.path().equals(path))) {
+      throw new HttpFailure(
+          403,
+          "AccessDenied",
+          "A restricted user cannot read a file from before the last DELETE or TRUNCATE: minSnapshotId="
+              + minSnapshotId);
+    }
+  }
+
+  /** A client whose schema still has an omitted column would read it as NULL. */
+  private static Set<Integer> requireSameOmittedColumns(
+      TableSnapshot latest, S3Credentials.KeyScope scope) {
+    Set<Integer> fieldIds = scope.owner().listOmittedFieldIds(latest.getDefinition());
+    if (fieldIds.size() != scope.omittedColumnCount()) {
+      throw new HttpFailure(
+          403,
+          "AccessDenied",
+          "The access key is older than a DROP COLUMN or a change of its user's role; load the table again");
+    }
+    return fieldIds;
   }
 
   private TableSnapshot getLatestTable(long tableId) {
@@ -190,7 +237,7 @@ public final class S3ReadHandler implements HttpHandler {
         range -> {
           ServedFooter footer = footers.get(file);
           byte[] content = readRange(file, range);
-          footer.overwriteFooter(content, range.offset());
+          footer.rewriteContent(content, range.offset());
           return content;
         });
   }
@@ -198,7 +245,10 @@ public final class S3ReadHandler implements HttpHandler {
   private ServedFooter readFooter(FileKey file) throws IOException {
     ServedFooter footer =
         ServedFooter.readFooter(
-            file.sizeBytes, file.zonedFieldIds, range -> readRange(file, range));
+            file.sizeBytes,
+            file.zonedFieldIds,
+            file.omittedFieldIds,
+            range -> readRange(file, range));
     if (footer == null) {
       throw createNoSuchKey();
     }

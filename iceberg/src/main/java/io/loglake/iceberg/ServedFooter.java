@@ -1,11 +1,15 @@
 package io.loglake.iceberg;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import io.loglake.core.storage.ByteRange;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -29,8 +33,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param offset the position of the stored footer in the file
  * @param bytes replace the file from {@code offset} to its end, so the file's size is unchanged
+ * @param blankedBytes the parts before {@code offset} that are served as zeros
  */
-record ServedFooter(long offset, ByteBuffer bytes) {
+record ServedFooter(long offset, ByteBuffer bytes, RangeSet<Long> blankedBytes) {
   /** The footer's length and the magic number. */
   private static final int TRAILER_BYTES = 8;
 
@@ -39,7 +44,10 @@ record ServedFooter(long offset, ByteBuffer bytes) {
 
   /** Returns null if no Parquet file ends at {@code sizeBytes}, which comes from the client. */
   static @Nullable ServedFooter readFooter(
-      long sizeBytes, Set<Integer> zonedFieldIds, Function<ByteRange, byte[]> reader)
+      long sizeBytes,
+      Set<Integer> zonedFieldIds,
+      Set<Integer> omittedFieldIds,
+      Function<ByteRange, byte[]> reader)
       throws IOException {
     if (sizeBytes < TRAILER_BYTES) {
       return null;
@@ -55,6 +63,11 @@ record ServedFooter(long offset, ByteBuffer bytes) {
     FileMetaData metadata =
         Util.readFileMetaData(
             new ByteArrayInputStream(reader.apply(new ByteRange(offset, storedLength))));
+    RangeSet<Long> blankedBytes = ImmutableRangeSet.of();
+    if (!omittedFieldIds.isEmpty()) {
+      DroppedColumns.removeColumns(metadata, omittedFieldIds);
+      blankedBytes = DroppedColumns.findUnreferencedBytes(metadata);
+    }
     rewriteTimestampColumns(metadata, zonedFieldIds);
     renameAmbiguousColumns(metadata);
     ByteArrayOutputStream footer = new ByteArrayOutputStream();
@@ -66,7 +79,8 @@ record ServedFooter(long offset, ByteBuffer bytes) {
             .position(storedLength - footer.size())
             .put(footer.toByteArray())
             .putInt(footer.size())
-            .putInt(MAGIC));
+            .putInt(MAGIC),
+        blankedBytes);
   }
 
   private static void rewriteTimestampColumns(FileMetaData metadata, Set<Integer> zonedFieldIds) {
@@ -117,12 +131,18 @@ record ServedFooter(long offset, ByteBuffer bytes) {
     }
   }
 
-  /**
-   * Overwrites the footer's part of {@code content}, the file's bytes from {@code contentOffset}.
-   */
-  void overwriteFooter(byte[] content, long contentOffset) {
+  /** Turns {@code content}, the stored bytes from {@code contentOffset}, into the served ones. */
+  void rewriteContent(byte[] content, long contentOffset) {
     long start = Math.max(offset, contentOffset);
     long end = contentOffset + content.length;
+    for (Range<Long> range :
+        blankedBytes.subRangeSet(Range.closedOpen(contentOffset, end)).asRanges()) {
+      Arrays.fill(
+          content,
+          (int) (range.lowerEndpoint() - contentOffset),
+          (int) (range.upperEndpoint() - contentOffset),
+          (byte) 0);
+    }
     if (start < end) {
       bytes.get(
           (int) (start - offset), content, (int) (start - contentOffset), (int) (end - start));

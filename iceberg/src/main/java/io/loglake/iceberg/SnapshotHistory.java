@@ -4,6 +4,9 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Catalog.SnapshotSummary;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSnapshot;
 import java.time.Clock;
@@ -64,13 +67,50 @@ final class SnapshotHistory extends AbstractCollection<SnapshotHistory.Entry> {
         }
       }
     }
-    firstSnapshotId = Math.max(firstId, minSnapshotId);
+    firstSnapshotId =
+        skipOtherTablesOfName(
+            catalog, table.getDefinition().name(), Math.max(firstId, minSnapshotId));
     lastCommitMillis = millis;
     initialRowCount = hasOwnCommit ? null : table.getRowCount();
     for (Map.Entry<Long, Long> bound : maxMillisById.descendingMap().entrySet()) {
       millis = Math.min(millis, bound.getValue());
       bound.setValue(millis);
     }
+  }
+
+  /**
+   * Returns the first snapshot from {@code firstId} on since which no other table has had {@code
+   * name}. At an earlier one, SQL may read that other table.
+   */
+  private long skipOtherTablesOfName(Catalog catalog, String name, long firstId) {
+    List<SnapshotSummary> commits =
+        summaries.stream()
+            .filter(summary -> summary.snapshotId() > firstId && summary.tableName().equals(name))
+            .toList();
+    // Only an ALTER renames a table.
+    if (commits.stream().noneMatch(summary -> summary.operation() == TableChange.Operation.ALTER)) {
+      return firstId;
+    }
+    long ownerId;
+    try (CatalogSnapshot first = catalog.openSnapshot(firstId)) {
+      ownerId = first.findTable(name).map(table -> table.getDefinition().tableId()).orElse(tableId);
+    } catch (LogLakeException failure) {
+      if (failure.getErrorCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+        throw failure;
+      }
+      return skipOtherTablesOfName(
+          catalog,
+          name,
+          Math.clamp(catalog.getFirstRetainedSnapshotId(), firstId + 1, lastSnapshotId));
+    }
+    long sinceId = firstId;
+    for (SnapshotSummary commit : commits) {
+      if (commit.tableId() != ownerId) {
+        ownerId = commit.tableId();
+        sinceId = commit.snapshotId();
+      }
+    }
+    return sinceId;
   }
 
   /**

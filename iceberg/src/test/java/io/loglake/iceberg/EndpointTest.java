@@ -22,9 +22,12 @@ import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableChange;
+import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.s3.S3ObjectStore;
+import java.io.ByteArrayInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,6 +47,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Snapshot;
@@ -57,16 +61,20 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Calls both endpoints with the Java clients of Iceberg and of AWS. */
 class EndpointTest {
-  private static final S3Credentials.KeyOwner READER =
-      new S3Credentials.KeyOwner("reader", "password", () -> false, _ -> true);
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final TableIdentifier EVENTS = TableIdentifier.of("public", "events");
 
+  private final AtomicBoolean isRestricted = new AtomicBoolean();
+  private final S3Credentials.KeyOwner reader =
+      new S3Credentials.KeyOwner("reader", "password", isRestricted::get, _ -> true);
   private final AtomicLong catalogMillis = new AtomicLong(START_MILLIS);
   private final InstantSource catalogTime = () -> Instant.ofEpochMilli(catalogMillis.get());
   private final LocalCatalog catalog = new LocalCatalog(catalogTime.withZone(ZoneOffset.UTC));
@@ -116,10 +124,10 @@ class EndpointTest {
         - ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(file.length - 8);
   }
 
-  private static S3Credentials createCredentials(Duration clockOffset) {
+  private S3Credentials createCredentials(Duration clockOffset) {
     return new S3Credentials(
         "cluster secret",
-        user -> Optional.of(READER).filter(_ -> user.equals("reader")),
+        user -> Optional.of(reader).filter(_ -> user.equals("reader")),
         Clock.offset(Clock.systemUTC(), clockOffset));
   }
 
@@ -149,7 +157,7 @@ class EndpointTest {
         .createContext(
             RestCatalogHandler.PATH_PREFIX,
             new RestCatalogHandler(
-                catalog, createCredentials(clockOffset), _ -> READER, Clock.systemUTC()))
+                catalog, createCredentials(clockOffset), _ -> reader, Clock.systemUTC()))
         .getFilters()
         .addAll(
             List.of(closer, Filter.beforeHandler("Records write sizes", this::recordWriteSizes)));
@@ -169,7 +177,8 @@ class EndpointTest {
   }
 
   private S3ObjectStore createClient(String url, Duration issueOffset) {
-    S3Credentials.AccessKey key = createCredentials(issueOffset).issueKey(tableId, READER);
+    S3Credentials.AccessKey key =
+        createCredentials(issueOffset).issueKey(getTable().getDefinition(), reader);
     return new S3ObjectStore(
         new Settings(
             Map.of(
@@ -437,6 +446,151 @@ class EndpointTest {
       assertThatThrownBy(() -> await(client.deleteObject(dataKey)))
           .hasMessageContaining("read-only");
     }
+  }
+
+  private TableSnapshot getTable() {
+    try (var snapshot = catalog.openLatestSnapshot()) {
+      return snapshot.findTable(tableId).orElseThrow();
+    }
+  }
+
+  /** Copies the manifests of the current snapshot to the client, and returns its data keys. */
+  private List<String> planFiles(Table table, S3ObjectStore client) throws IOException {
+    for (String name : List.of(IcebergMetadata.MANIFEST_LIST_NAME, IcebergMetadata.MANIFEST_NAME)) {
+      String key = tableId + "/snapshots/" + table.currentSnapshot().snapshotId() + "/" + name;
+      ((InMemoryFileIO) table.io()).addFile("s3://warehouse/" + key, await(client.readObject(key)));
+    }
+    try (var tasks = table.newScan().planFiles()) {
+      return Streams.stream(tasks)
+          .map(task -> task.file().location().replace("s3://warehouse/", ""))
+          .toList();
+    }
+  }
+
+  @Test
+  void omitsDroppedColumnsFromTheFilesOfARestrictedUser() throws IOException {
+    isRestricted.set(true);
+    String url = startServer(Duration.ZERO);
+    try (RESTCatalog rest = openRestCatalog(url);
+        S3ObjectStore earlierClient = createClient(url, Duration.ZERO)) {
+      assertThat(new String(await(earlierClient.readObject(dataKey)), UTF_8)).contains("name-0");
+      catalog.changeDefinitions(
+          batch -> List.of("tags", "name").forEach(name -> batch.dropColumn("events", name)));
+      assertThatThrownBy(() -> await(earlierClient.readObject(dataKey)))
+          .hasMessageContaining("load the table again");
+
+      try (S3ObjectStore client = createClient(url, Duration.ZERO)) {
+        byte[] served = await(client.readObject(dataKey));
+
+        assertThat(new String(served, UTF_8)).doesNotContain("name", "tags");
+        int footerOffset = findFooterOffset(content);
+        FileMetaData stored =
+            Util.readFileMetaData(new ByteArrayInputStream(content, footerOffset, content.length));
+        assertThat(stored.getRow_groups().getFirst().getColumns())
+            .map(ColumnChunk::getMeta_data)
+            .filteredOn(chunk -> chunk.getPath_in_schema().getFirst().matches("tags|name"))
+            .hasSize(3)
+            .allSatisfy(
+                chunk -> {
+                  int start =
+                      (int)
+                          (chunk.isSetDictionary_page_offset()
+                              ? chunk.getDictionary_page_offset()
+                              : chunk.getData_page_offset());
+                  int end = start + (int) chunk.getTotal_compressed_size();
+                  assertThat(Arrays.copyOfRange(served, start, end)).containsOnly(0);
+                });
+        // Secondary indexes are in such bytes, to which the footer does not refer.
+        ByteRange unreferenced = new ByteRange(footerOffset - (2 << 20), 2 << 20);
+        assertThat(await(client.readRanges(dataKey, List.of(unreferenced), SCAN)).getFirst())
+            .isEqualTo(new byte[2 << 20]);
+        Table table = rest.loadTable(EVENTS);
+        assertThat(planFiles(table, client)).containsExactly(dataKey);
+        ((InMemoryFileIO) table.io()).addFile("s3://warehouse/" + dataKey, served);
+        assertThat(readIds(table, Expressions.greaterThan("day", "2027-01-23")))
+            .containsExactly(46L, 47L);
+      }
+    }
+  }
+
+  @Test
+  void refusesFilesWithDeletedRowsToARestrictedUser() throws IOException {
+    isRestricted.set(true);
+    String url = startServer(Duration.ZERO);
+    try (RESTCatalog rest = openRestCatalog(url);
+        S3ObjectStore client = createClient(url, Duration.ZERO)) {
+      DataFile original = getTable().findFiles(BucketRange.ALL, TimeRange.ALL).getFirst();
+      DataFile rewritten = copyFile(original);
+      deleteRows(List.of(original), List.of(rewritten));
+      String firstKey = planFiles(rest.loadTable(EVENTS), client).getFirst();
+      assertErased(client, dataKey);
+      assertErased(client, firstKey.replace(rewritten.path(), path));
+
+      DataFile compacted = copyFile(original);
+      catalog.replaceFiles(
+          tableId, TableChange.Operation.COMPACT, List.of(rewritten), List.of(compacted));
+      assertThat(await(client.readObject(firstKey))).hasSameSizeAs(content);
+
+      String secondKey = planFiles(rest.loadTable(EVENTS), client).getFirst();
+      deleteRows(List.of(), List.of(copyFile(original)));
+      assertErased(client, firstKey);
+      assertThat(await(client.readObject(secondKey))).hasSameSizeAs(content);
+
+      isRestricted.set(false);
+      assertThat(await(client.readObject(dataKey))).hasSameSizeAs(content);
+    }
+  }
+
+  private static void assertErased(S3ObjectStore client, String key) {
+    assertThatThrownBy(() -> await(client.readObject(key)))
+        .hasMessageContaining("before the last DELETE");
+  }
+
+  private DataFile copyFile(DataFile file) {
+    DataFile copy = file.withPath(catalog.allocateFilePath(tableId));
+    await(store.writeObject(copy.path(), content));
+    return copy;
+  }
+
+  private void deleteRows(List<DataFile> removedFiles, List<DataFile> addedFiles) {
+    var change =
+        new Catalog.FileChange(
+            getTable().getDefinition(),
+            TableChange.Operation.DELETE,
+            removedFiles,
+            addedFiles,
+            List.of(),
+            List.of());
+    catalog.changeDefinitions(batch -> batch.changeFiles(change));
+  }
+
+  @Test
+  void omitsTheSnapshotsAtWhichAnotherTableHadTheName() throws IOException {
+    try (RESTCatalog rest = openRestCatalog(startServer(Duration.ZERO))) {
+      createTable("staging");
+      catalog.changeDefinitions(
+          batch -> {
+            batch.renameTable("events", "previous");
+            batch.renameTable("staging", "events");
+            batch.renameTable("previous", "staging");
+          });
+      assertOnlyLatestSnapshot(rest, "events");
+      assertOnlyLatestSnapshot(rest, "staging");
+
+      catalog.expireSnapshotsBefore(getLatestSnapshotId());
+      catalog.dropTable("events");
+      catalog.changeDefinitions(batch -> batch.renameTable("staging", "events"));
+      assertOnlyLatestSnapshot(rest, "events");
+
+      catalog.changeDefinitions(batch -> batch.renameTable("events", "unused"));
+      assertThat(rest.loadTable(TableIdentifier.of("public", "unused")).snapshots()).hasSize(4);
+    }
+  }
+
+  private void assertOnlyLatestSnapshot(RESTCatalog rest, String tableName) {
+    assertThat(rest.loadTable(TableIdentifier.of("public", tableName)).snapshots())
+        .map(Snapshot::snapshotId)
+        .containsExactly(getLatestSnapshotId());
   }
 
   @Test
