@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -96,7 +95,7 @@ final class ClusterCommand {
         paramLabel = "key=value",
         description =
             "A setting of all nodes. It is saved, and applies to each node when that next starts. catalog.trust_local_state and kafka.accept_data_loss apply to this start only.")
-    private Map<String, String> settings = new LinkedHashMap<>();
+    private List<SettingArgument> settings = new ArrayList<>();
 
     @Option(
         names = "--base-port",
@@ -142,7 +141,11 @@ final class ClusterCommand {
           new LocalCluster(directory)
               .start(
                   new ClusterOptions(
-                      options.basePort(), options.nodeCounts(), coreCount, memoryBytes, settings)));
+                      options.basePort(),
+                      options.nodeCounts(),
+                      coreCount,
+                      memoryBytes,
+                      SettingArgument.collectSettings(settings))));
     }
   }
 

@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,13 +51,14 @@ final class ConfigCommand {
               description = "The catalog nodes: 3 or 5.")
           List<String> catalogHosts,
       @Option(names = "--set", paramLabel = "key=value", description = "A further setting.")
-          @Nullable Map<String, String> settings)
+          @Nullable List<SettingArgument> settings)
       throws IOException {
     if (Files.exists(file)) {
       throw new LogLakeException(
           ErrorCode.INVALID_CONFIGURATION, "%s exists; its secrets would be lost".formatted(file));
     }
-    Map<String, String> values = new HashMap<>(Objects.requireNonNullElse(settings, Map.of()));
+    Map<String, String> values =
+        SettingArgument.collectSettings(Objects.requireNonNullElse(settings, List.of()));
     int rpcPort = Configuration.validate(values).get(RpcOptions.PORT);
     values.put(
         CatalogSettings.ADDRESSES.key(),

@@ -63,6 +63,7 @@ public final class Main {
     return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .registerConverter(Duration.class, text -> convertValue(Units::parseDuration, text))
+        .registerConverter(SettingArgument.class, SettingArgument::parseArgument)
         .setParameterExceptionHandler(
             (exception, _) -> {
               printFailure(

@@ -8,9 +8,7 @@ import io.loglake.server.NodeProcess;
 import io.loglake.server.config.Configuration;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +37,7 @@ final class ServerCommand implements Runnable {
   private @Nullable Path configurationFile;
 
   @Option(names = "--set", paramLabel = "key=value", description = "A setting.")
-  private Map<String, String> settings = new LinkedHashMap<>();
+  private List<SettingArgument> settings = new ArrayList<>();
 
   @Unmatched private List<String> settingFlags = new ArrayList<>();
 
@@ -53,7 +51,7 @@ final class ServerCommand implements Runnable {
   }
 
   Settings loadSettings() {
-    Map<String, String> flags = new HashMap<>(settings);
+    Map<String, String> flags = SettingArgument.collectSettings(settings);
     for (Iterator<String> arguments = settingFlags.iterator(); arguments.hasNext(); ) {
       String[] parts = arguments.next().split("=", 2);
       if (!parts[0].startsWith("--") || (parts.length == 1 && !arguments.hasNext())) {

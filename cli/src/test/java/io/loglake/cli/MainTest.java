@@ -2,9 +2,12 @@ package io.loglake.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -13,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MainTest {
   private final StringWriter output = new StringWriter();
@@ -81,6 +85,29 @@ class MainTest {
             PosixFilePermissions.toString(
                 Files.getPosixFilePermissions(directory.resolve("settings"))))
         .isEqualTo("rw-------");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "config generate --output DIRECTORY/settings --catalog a",
+        "cluster start --dir DIRECTORY --catalog 0",
+        "server --role query --sql.prot=1"
+      })
+  void printsNoValueOfASetting(String command) {
+    PrintStream standardError = System.err;
+    ByteArrayOutputStream warnings = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(warnings, true, StandardCharsets.UTF_8));
+    try {
+      runCommand(command + " --set auth.admin_password=first\"hunter2");
+      assertThat(runCommand(command + " --set auth.admin_password:hunter2")).isEqualTo(2);
+    } finally {
+      System.setErr(standardError);
+    }
+
+    assertThat(errorOutput.toString()).contains("key=value");
+    assertThat(warnings.toString(StandardCharsets.UTF_8) + output + errorOutput)
+        .doesNotContain("hunter2");
   }
 
   @Test
