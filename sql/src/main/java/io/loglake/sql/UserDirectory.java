@@ -27,7 +27,6 @@ final class UserDirectory {
   static final String ADMIN_NAME = "admin";
   private static final UserAccount ADMIN =
       new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0, 0, 0, 0, null, Set.of());
-  private static final int MAX_NAME_LENGTH = 63;
   private static final int MAX_PASSWORD_LENGTH = 1024;
 
   private static final Pattern MD5_HASH = Pattern.compile("md5[0-9a-f]{32}");
@@ -101,11 +100,13 @@ final class UserDirectory {
 
   static void validateCommand(Command.DefineUser command, boolean userExists) {
     checkNotBuiltIn(command.name());
-    if (command.name().length() > MAX_NAME_LENGTH
+    if (command.name().length() > UserIdentity.MAX_NAME_LENGTH
         || command.name().chars().anyMatch(Character::isISOControl)) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE,
-          "a user name has at most " + MAX_NAME_LENGTH + " characters and no control character");
+          "a user name has at most "
+              + UserIdentity.MAX_NAME_LENGTH
+              + " characters and no control character");
     }
     if (command.isNew() && command.password() == null) {
       throw new LogLakeException(

@@ -22,6 +22,7 @@ public record ScramVerifier(int iterationCount, String salt, String storedKey, S
   private static final int ITERATION_COUNT = 4096;
   private static final Pattern TEXT_FORM =
       Pattern.compile("SCRAM-SHA-256\\$(\\d{1,6}):([\\w+/=]+)\\$([\\w+/=]{44}):([\\w+/=]{44})");
+  private static final int KEY_BYTES = 32;
 
   /** Derives a verifier with a random salt. {@code password} must not be empty. */
   public static ScramVerifier create(String password) {
@@ -35,12 +36,24 @@ public record ScramVerifier(int iterationCount, String salt, String storedKey, S
     Matcher matcher = TEXT_FORM.matcher(text);
     return matcher.matches()
         ? Optional.of(
-            new ScramVerifier(
-                Integer.parseInt(matcher.group(1)),
-                matcher.group(2),
-                matcher.group(3),
-                matcher.group(4)))
+                new ScramVerifier(
+                    Integer.parseInt(matcher.group(1)),
+                    matcher.group(2),
+                    matcher.group(3),
+                    matcher.group(4)))
+            .filter(ScramVerifier::isValid)
         : Optional.empty();
+  }
+
+  private boolean isValid() {
+    try {
+      return iterationCount > 0
+          && decode(salt).length > 0
+          && decode(storedKey).length == KEY_BYTES
+          && decode(serverKey).length == KEY_BYTES;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 
   /** Returns the form of PostgreSQL's {@code pg_authid.rolpassword}. */

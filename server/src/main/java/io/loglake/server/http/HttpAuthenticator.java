@@ -9,6 +9,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.auth.Credential;
+import io.loglake.sql.UserIdentity;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.Optional;
@@ -44,6 +45,21 @@ public final class HttpAuthenticator {
     return page != null && !page.matches("(?i)https?://" + Pattern.quote(host) + "(/.*)?");
   }
 
+  /** Both the user name and the password may contain colons, so each one may be the separator. */
+  private Optional<Credential> verifyCredentials(String credentials) {
+    for (int separatorIndex = credentials.indexOf(':');
+        separatorIndex >= 0 && separatorIndex <= UserIdentity.MAX_NAME_LENGTH;
+        separatorIndex = credentials.indexOf(':', separatorIndex + 1)) {
+      Optional<Credential> credential =
+          authenticator.verifyPassword(
+              credentials.substring(0, separatorIndex), credentials.substring(separatorIndex + 1));
+      if (credential.isPresent()) {
+        return credential;
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Returns the credential of the request's user, or throws. */
   public Credential authenticateUser(HttpExchange exchange) {
     Headers headers = exchange.getRequestHeaders();
@@ -64,8 +80,7 @@ public final class HttpAuthenticator {
               UTF_8);
     }
     String[] parts = credentials.split(":", 2);
-    Optional<Credential> credential =
-        parts.length == 2 ? authenticator.verifyPassword(parts[0], parts[1]) : Optional.empty();
+    Optional<Credential> credential = verifyCredentials(credentials);
     if (credential.isPresent()) {
       return credential.get();
     }
