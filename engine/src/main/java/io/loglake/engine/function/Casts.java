@@ -6,6 +6,7 @@ import static io.loglake.core.type.DataType.NUMERIC;
 import static io.loglake.core.type.DataType.VARCHAR;
 import static java.util.Objects.requireNonNull;
 
+import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.DoubleVector;
@@ -124,7 +125,9 @@ public final class Casts {
       Object result = convertValue(value, source, target, zone);
       return result instanceof Long number ? Numbers.checkRange(number, target) : result;
     } catch (LogLakeException exception) {
-      if (exception.getErrorCode().getSqlState().startsWith("22")) {
+      // The types are supported, so FEATURE_NOT_SUPPORTED is about the form of this value.
+      if (PlannerChecks.isDataError(exception.getErrorCode())
+          || exception.getErrorCode() == ErrorCode.FEATURE_NOT_SUPPORTED) {
         return null;
       }
       throw exception;
