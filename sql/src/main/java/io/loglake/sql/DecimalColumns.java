@@ -10,7 +10,9 @@ import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.plan.Expression;
+import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;
+import io.loglake.sql.binder.NumericSource;
 import io.loglake.sql.parser.SqlException;
 import io.loglake.sql.plan.AggregateFunction;
 import io.loglake.sql.plan.Relation;
@@ -35,12 +37,28 @@ final class DecimalColumns {
 
   /**
    * Returns whether an output is a NUMERIC computed from a quotient, a root or the like, which has
-   * only about 16 correct digits.
+   * only about 16 correct digits. {@code approximateConstants} are the literals of that kind.
    */
-  static boolean isApproximate(BoundQuery query, int columnIndex) {
-    Set<Expression> columns = new HashSet<>();
+  static boolean isApproximate(
+      BoundQuery query, int columnIndex, Set<Expression> approximateConstants) {
+    Set<Expression> columns = new HashSet<>(approximateConstants);
     collectApproximateColumns(query.relation(), columns);
     return isApproximateValue(query.columns().get(columnIndex), columns);
+  }
+
+  /**
+   * Returns the literals to which {@code binder} reduced approximate expressions and subqueries.
+   */
+  static Set<Expression> findApproximateConstants(Binder binder) {
+    Set<Expression> constants = new HashSet<>();
+    for (NumericSource source : binder.getNumericSources()) {
+      if (isApproximate(source.query(), 0, constants)
+          && source.simplifyValue() instanceof Expression.Literal literal
+          && literal.value() != null) {
+        constants.add(literal);
+      }
+    }
+    return constants;
   }
 
   private static void collectApproximateColumns(Relation relation, Set<Expression> columns) {
@@ -76,12 +94,6 @@ final class DecimalColumns {
                   || (!ROUNDING_FUNCTIONS.contains(call.function())
                       && call.arguments().stream()
                           .anyMatch(argument -> isApproximateValue(argument, approximateColumns)));
-          // The value of a scalar subquery or of a constant quotient, whose fraction no DECIMAL
-          // holds.
-          case Expression.Literal literal ->
-              literal.value() instanceof BigDecimal number
-                  && number.scale() > DataType.MAX_DECIMAL_PRECISION / 2
-                  && Math.max(number.precision(), number.scale()) > DataType.MAX_DECIMAL_PRECISION;
           default -> approximateColumns.contains(value);
         };
   }

@@ -9,6 +9,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.expression.ExpressionCompiler;
+import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -28,13 +30,13 @@ final class ResultTables {
 
   private ResultTables() {}
 
-  /** Returns whether {@link #defineTable} depends on the rows of {@code query}. */
+  /** Returns whether {@link #defineTable} may depend on the rows of {@code query}. */
   static boolean needsRows(BoundQuery query) {
     return IntStream.range(0, query.columns().size())
         .anyMatch(
             index ->
                 query.columns().get(index).type().kind() == TypeKind.NUMERIC
-                    && !DecimalColumns.isApproximate(query, index));
+                    && !DecimalColumns.isApproximate(query, index, Set.of()));
   }
 
   /** {@code rows} determine the scales of exact NUMERIC outputs. */
@@ -52,6 +54,7 @@ final class ResultTables {
           0,
           "Use CREATE TABLE and INSERT.");
     }
+    Set<Expression> approximateConstants = DecimalColumns.findApproximateConstants(binder);
     List<ColumnDefinition> columns = new ArrayList<>();
     for (int index = 0; index < query.names().size(); index++) {
       String name =
@@ -69,7 +72,7 @@ final class ResultTables {
             0,
             "Cast it to double precision or text.");
       }
-      if (DecimalColumns.isApproximate(query, index)) {
+      if (DecimalColumns.isApproximate(query, index, approximateConstants)) {
         type = DataType.DOUBLE;
       } else if (type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.DECIMAL) {
         options.putIfAbsent(TableOptions.ROUND_DECIMALS, "false");
