@@ -22,6 +22,31 @@ final class EqualKeysTest {
 
   private final SqlFixture fixture = new SqlFixture();
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "numeric; 1.0,1.00,1; v::text = '1.0'",
+        "numeric; 1.0,1.00,1; v = 1 AND length(v::text) = 3",
+        "float8; -0,0,0; v::text = '-0'",
+        "interval; 1 mon,30 days,720:00:00; extract(month FROM v) = 1"
+      })
+  void keepsAFilterThatSplitsEqualKeysAboveWindowsAndGroups(
+      String type, String values, String condition) {
+    String rows =
+        "(VALUES ('%s')) t (text), LATERAL (SELECT text::%s AS v) p"
+            .formatted(values.replace(",", "'), ('"), type);
+    for (String counts :
+        List.of(
+            "SELECT v, count(*) OVER (PARTITION BY v) FROM %s",
+            "SELECT v, count(*) FROM %s GROUP BY v")) {
+      assertThat(
+              fixture.queryRows(
+                  "SELECT count FROM (%s) c WHERE %s".formatted(counts.formatted(rows), condition)))
+          .containsExactly("3");
+    }
+  }
+
   @Test
   void keepsNegativeZeroInOrderStatistics() {
     String query =

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Translates a {@link Relation} to a canonical {@link PlanNode} tree: scans read only the needed
@@ -178,7 +177,7 @@ public final class PlanBuilder {
       }
       case Relation.Aggregate aggregate -> buildAggregate(aggregate, neededIds);
       case Relation.Sort sort -> {
-        if (postponeSubqueryChecks(sort) instanceof Relation postponed) {
+        if (SubqueryChecks.postponeChecks(sort) instanceof Relation postponed) {
           yield buildFragment(postponed, neededIds);
         }
         Layout input = buildLayout(sort.input(), neededIds, sort.getExpressions());
@@ -197,38 +196,6 @@ public final class PlanBuilder {
       case Relation.Window window -> buildWindow(window, neededIds);
       case Relation.Join join -> buildJoin(join, neededIds);
     };
-  }
-
-  /**
-   * Moves the row count checks of scalar subqueries above the limit of {@code sort}, because
-   * PostgreSQL evaluates no subquery for a row past it. Returns null if there are none.
-   */
-  private static @Nullable Relation postponeSubqueryChecks(Relation.Sort sort) {
-    if (sort.limit() <= 0 || !(sort.input() instanceof Relation.Extend extend)) {
-      return null;
-    }
-    BitSet keyIds = ScalarExpressions.findColumns(sort.getExpressions());
-    Map<ColumnReference, Expression> retained = new LinkedHashMap<>();
-    Map<ColumnReference, Expression> postponed = new LinkedHashMap<>();
-    extend
-        .definitions()
-        .forEach(
-            (column, definition) ->
-                (!keyIds.get(column.index()) && EvaluationErrors.checksRowCount(definition)
-                        ? postponed
-                        : retained)
-                    .put(column, definition));
-    if (postponed.isEmpty()) {
-      return null;
-    }
-    Relation rows =
-        new Relation.Sort(
-                extend.input().applyDefinitions(retained),
-                sort.ordering(),
-                0,
-                sort.offset() + sort.limit())
-            .applyDefinitions(postponed);
-    return sort.offset() == 0 ? rows : new Relation.Sort(rows, List.of(), sort.offset(), -1);
   }
 
   private Fragment buildDefinitions(

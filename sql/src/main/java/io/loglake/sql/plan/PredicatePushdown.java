@@ -6,6 +6,7 @@ import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode.JoinType;
+import io.loglake.engine.value.ValueOrder;
 import io.loglake.sql.plan.Relation.Aggregate;
 import io.loglake.sql.plan.Relation.Extend;
 import io.loglake.sql.plan.Relation.Filter;
@@ -86,9 +87,7 @@ final class PredicatePushdown {
             aggregate,
             conjuncts,
             conjunct ->
-                !keyIds.isEmpty() && ScalarExpressions.readsOnly(conjunct, keyIds)
-                    ? conjunct
-                    : null);
+                !keyIds.isEmpty() && isConstantPerGroup(conjunct, keyIds) ? conjunct : null);
       }
       case Window window -> {
         BitSet keyIds =
@@ -97,9 +96,7 @@ final class PredicatePushdown {
                     .filter(ColumnReference.class::isInstance)
                     .toList());
         yield pushThrough(
-            window,
-            conjuncts,
-            conjunct -> ScalarExpressions.readsOnly(conjunct, keyIds) ? conjunct : null);
+            window, conjuncts, conjunct -> isConstantPerGroup(conjunct, keyIds) ? conjunct : null);
       }
       case Sort sort when sort.isBarrier() -> pushThroughBarrier(sort, conjuncts);
       case Sort sort ->
@@ -151,6 +148,27 @@ final class PredicatePushdown {
     return operator.transformInputs(input -> pushPredicates(input, below)).applyFilter(above);
   }
 
+  /** Returns whether {@code conjunct} keeps all or none of the rows that have equal keys. */
+  private static boolean isConstantPerGroup(Expression conjunct, BitSet keyIds) {
+    return ScalarExpressions.readsOnly(conjunct, keyIds) && !distinguishesEqualValues(conjunct);
+  }
+
+  /** Returns whether {@code expression} may differ for equal values, such as 1.0 and 1.00. */
+  private static boolean distinguishesEqualValues(Expression expression) {
+    return switch (expression) {
+      case Literal _ -> false;
+      case ColumnReference column -> ValueOrder.hasEqualVariants(column.type());
+      case Call call -> {
+        boolean isComparison =
+            ScalarExpressions.COMPARISONS.contains(call.function())
+                || Set.of("in", "is_null", "is_distinct_from").contains(call.function());
+        yield call.arguments().stream()
+            .filter(argument -> !(isComparison && argument instanceof ColumnReference))
+            .anyMatch(PredicatePushdown::distinguishesEqualValues);
+      }
+    };
+  }
+
   /** Removes the barrier unless a conjunct could fail on a row that the input excludes. */
   private Relation pushThroughBarrier(Sort barrier, List<Expression> conjuncts) {
     BitSet fallibleIds = EvaluationErrors.findFallibleColumns(barrier.input());
@@ -199,7 +217,7 @@ final class PredicatePushdown {
                 || operator instanceof Replicate);
   }
 
-  private static @Nullable Expression inlineDefinitions(
+  static @Nullable Expression inlineDefinitions(
       Expression conjunct, Map<ColumnReference, Expression> definitions) {
     Expression inlined = ScalarExpressions.replaceColumns(conjunct, definitions);
     int limit =
