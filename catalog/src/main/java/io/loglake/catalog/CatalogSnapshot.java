@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** All tables at one snapshot id. Its files are not deleted before it is closed. Thread-safe. */
+/**
+ * All tables at one snapshot id. Its files are not deleted before it is closed; its definitions and
+ * properties stay readable afterwards. Thread-safe.
+ */
 public interface CatalogSnapshot extends AutoCloseable {
   long getSnapshotId();
 
@@ -22,6 +25,9 @@ public interface CatalogSnapshot extends AutoCloseable {
    * was opened. Those of a latest snapshot reflect the same transactions as its tables.
    */
   Map<String, Catalog.Property> getProperties(String keyPrefix);
+
+  /** Returns a batch on this snapshot's tables and properties, which is never committed. */
+  DefinitionBatch createValidationBatch();
 
   /** Returns the table called {@code name}, or throws {@code UNDEFINED_TABLE}. */
   default TableSnapshot getTable(String name) {

@@ -70,6 +70,9 @@ public interface DefinitionBatch {
    */
   void requireUnchanged(long tableId, long snapshotId);
 
+  /** As {@link #requireUnchanged}, and also if ingest has added a row or a rejected record. */
+  void requireNoAppends(long tableId, long snapshotId);
+
   /**
    * Makes even an empty batch fail while a full store refuses the backup of earlier transactions.
    */

@@ -9,6 +9,7 @@ import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.RowIdSet;
 import io.loglake.core.table.RowIds;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
@@ -53,6 +54,7 @@ final class RowDeletion {
   private static final Duration MERGE_WAIT_TIMEOUT = Duration.ofSeconds(30);
 
   private final RowWriter.Services services;
+  private final RowIdMatcher matcher;
   private final RowIdSet rowIds;
   private final boolean isRejected;
   private final Runnable cancellationCheck;
@@ -66,12 +68,13 @@ final class RowDeletion {
 
   RowDeletion(
       RowWriter.Services services,
-      RowIdSet rowIds,
+      RowIdMatcher matcher,
       boolean isRejected,
       Runnable cancellationCheck) {
     this.isRejected = isRejected;
     this.services = services;
-    this.rowIds = rowIds;
+    this.matcher = matcher;
+    rowIds = matcher.getRowIds();
     this.cancellationCheck = cancellationCheck;
   }
 
@@ -188,7 +191,7 @@ final class RowDeletion {
       cancellationCheck.run();
       Batch ids = RowIds.computeIds(schema, columns, page);
       for (int row = 0; row < ids.rowCount(); row++) {
-        positions.set(filePositions.nextInt(), rowIds.containsId(ids, row));
+        positions.set(filePositions.nextInt(), matcher.matchRow(ids, row));
       }
     }
     return positions;

@@ -11,8 +11,10 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.RowIdSet;
 import io.loglake.core.table.RowIds;
 import io.loglake.core.table.TableChange.Operation;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TableWrite;
@@ -53,6 +55,7 @@ public final class RowWriter {
   private record PreparedWrite(
       TableWrite write,
       List<DataFile> insertedFiles,
+      RowIdMatcher matcher,
       RowDeletion deletion,
       RowDeletion rejectedDeletion) {
     Optional<Catalog.FileChange> createChange() {
@@ -104,7 +107,7 @@ public final class RowWriter {
       Runnable cancellationCheck) {
     Multiset<CommitResult> conflicts = HashMultiset.create();
     while (true) {
-      boolean isReady = tryRewriteFiles(prepared, reservation);
+      boolean isReady = tryRewriteFiles(prepared, reservation, cancellationCheck);
       cancellationCheck.run();
       if (!isReady) {
         Uninterruptibles.sleepUninterruptibly(MERGE_POLL_INTERVAL);
@@ -136,17 +139,18 @@ public final class RowWriter {
   }
 
   private PreparedWrite prepareWrite(TableWrite write, Runnable cancellationCheck) {
-    RowIdSet deletedRowIds = new RowIdSet(write.deletedRowIds());
+    var deletedRowIds = new RowIdMatcher(new RowIdSet(write.deletedRowIds()));
     return new PreparedWrite(
         write,
         storeInsertedRows(write, deletedRowIds, cancellationCheck),
+        deletedRowIds,
         new RowDeletion(services, deletedRowIds, false, cancellationCheck),
         new RowDeletion(services, deletedRowIds, true, cancellationCheck));
   }
 
   /** Omits the rows that the transaction has deleted again. */
   private List<DataFile> storeInsertedRows(
-      TableWrite write, RowIdSet deletedRowIds, Runnable cancellationCheck) {
+      TableWrite write, RowIdMatcher deletedRowIds, Runnable cancellationCheck) {
     TableSchema schema = write.table().schema();
     List<DataFile> files = new ArrayList<>();
     try (RowInsertion insertion =
@@ -178,8 +182,8 @@ public final class RowWriter {
     return files;
   }
 
-  private boolean hasDeletedRows(TableSchema schema, DataFile file, RowIdSet deletedRowIds) {
-    if (deletedRowIds.findCandidateRanges(file).isEmpty()) {
+  private boolean hasDeletedRows(TableSchema schema, DataFile file, RowIdMatcher deletedRowIds) {
+    if (deletedRowIds.getRowIds().findCandidateRanges(file).isEmpty()) {
       return false;
     }
     BatchStream stream =
@@ -192,26 +196,30 @@ public final class RowWriter {
     return false;
   }
 
-  private static int[] findKeptRows(Batch ids, RowIdSet deletedRowIds) {
+  private static int[] findKeptRows(Batch ids, RowIdMatcher deletedRowIds) {
     return IntStream.range(0, ids.rowCount())
-        .filter(row -> !deletedRowIds.containsId(ids, row))
+        .filter(row -> !deletedRowIds.matchRow(ids, row))
         .toArray();
   }
 
   /** The open snapshot keeps the input files from garbage collection. */
-  private boolean tryRewriteFiles(List<PreparedWrite> writes, DeletionReservation reservation) {
+  private boolean tryRewriteFiles(
+      List<PreparedWrite> writes, DeletionReservation reservation, Runnable cancellationCheck) {
     boolean isReady = true;
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       Map<RowDeletion, TableSnapshot> tablesByDeletion = new LinkedHashMap<>();
       for (PreparedWrite prepared : writes) {
-        // The batch creates an absent table, or refuses its changes.
-        if (snapshot.findTable(prepared.write.table().tableId()).orElse(null)
-            instanceof TableSnapshot table) {
+        // The batch creates an absent table, or refuses its changes. A rewritten file would bring
+        // truncated rows back.
+        if (!prepared.write.truncates()
+            && snapshot.findTable(prepared.write.table().tableId()).orElse(null)
+                instanceof TableSnapshot table) {
           tablesByDeletion.put(prepared.deletion, table);
           tablesByDeletion.put(prepared.rejectedDeletion, table);
         }
       }
       tablesByDeletion.forEach(RowDeletion::searchFiles);
+      writes.forEach(prepared -> verifyUnmatchedIds(prepared, cancellationCheck));
       FileReservations.Reply reply =
           reservation.reserveFiles(
               tablesByDeletion.keySet().stream()
@@ -222,5 +230,41 @@ public final class RowWriter {
       }
     }
     return isReady;
+  }
+
+  /**
+   * A selected row may be absent from the latest snapshot only because a later commit removed it.
+   * Throws unless the same search finds every such row in a snapshot in which rows were selected.
+   */
+  private void verifyUnmatchedIds(PreparedWrite prepared, Runnable cancellationCheck) {
+    TableDefinition table = prepared.write.table();
+    RowIdMatcher matcher = prepared.matcher;
+    ErrorCode errorCode = ErrorCode.INTERNAL_ERROR;
+    String cause = "they are in no file of the snapshots that it read";
+    for (long snapshotId : prepared.write.selectionSnapshotIds()) {
+      if (matcher.countUnmatchedIds() == 0) {
+        return;
+      }
+      try (CatalogSnapshot snapshot = catalog.openSnapshot(snapshotId)) {
+        for (boolean isRejected : List.of(false, true)) {
+          snapshot
+              .findTable(table.tableId())
+              .ifPresent(
+                  new RowDeletion(services, matcher, isRejected, cancellationCheck)::searchFiles);
+        }
+      } catch (LogLakeException failure) {
+        if (failure.getErrorCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+          throw failure;
+        }
+        errorCode = ErrorCode.SERIALIZATION_FAILURE;
+        cause = "snapshot %d has expired; retry the transaction".formatted(snapshotId);
+      }
+    }
+    if (matcher.countUnmatchedIds() > 0) {
+      throw new LogLakeException(
+          errorCode,
+          "The transaction changed nothing: table %s lacks %d rows that DELETE selected, and %s"
+              .formatted(table.name(), matcher.countUnmatchedIds(), cause));
+    }
   }
 }

@@ -4,6 +4,7 @@ import static io.loglake.compaction.CompactionHarness.NOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
@@ -18,6 +19,7 @@ import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.Vectors;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -159,9 +161,45 @@ class RowWriterTest {
   @Test
   void bringsNoRowBackAfterATruncation() {
     appendFiles(1);
-    TableWrite truncation =
-        new TableWrite(harness.getTable().getDefinition(), true, List.of(), List.of());
+    TableWrite truncation = TableWrite.createTruncation(harness.getTable().getDefinition());
     deleteRows(selectRows(offset -> offset == 1), runOnce(() -> deleteRows(truncation, NO_ACTION)));
+    assertThat(harness.readRows()).isEmpty();
+  }
+
+  @Test
+  void failsIfASelectedRowWasNeverInTheTable() {
+    appendFiles(1);
+    List<List<Object>> rows = new ArrayList<>(readRows(offset -> offset == 1));
+    rows.add(new ArrayList<>(rows.getFirst()));
+    rows.getLast().set(OFFSET_INDEX, 5000L);
+
+    assertThatThrownBy(() -> deleteRows(createDeletion(rows), NO_ACTION))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INTERNAL_ERROR);
+    assertOffsets(1500, _ -> true);
+  }
+
+  @Test
+  void acceptsSelectedRowsThatAnEarlierCommitRemoved() {
+    appendFiles(1);
+    TableWrite deletion = selectRows(offset -> offset < 4);
+    deleteRows(selectRows(offset -> offset < 2), NO_ACTION);
+    deleteRows(deletion, NO_ACTION);
+    assertOffsets(1500, offset -> offset >= 4);
+  }
+
+  @Test
+  void rewritesNoFileThatTheSameWriteTruncates() {
+    appendFiles(1);
+    TableWrite deletion = selectRows(offset -> offset == 1);
+    deleteRows(
+        new TableWrite(
+            deletion.table(),
+            true,
+            List.of(),
+            List.of(),
+            deletion.deletedRowIds(),
+            deletion.selectionSnapshotIds()),
+        NO_ACTION);
     assertThat(harness.readRows()).isEmpty();
   }
 
@@ -330,15 +368,20 @@ class RowWriterTest {
   private TableWrite createDeletion(List<List<Object>> rows) {
     TableDefinition table = harness.getTable().getDefinition();
     List<Column> columns = table.schema().columns();
-    return new TableWrite(
+    return TableWrite.createDeletion(
         table,
-        false,
-        List.of(),
         List.of(
             RowIds.computeIds(
                 table.schema(),
                 columns,
-                Vectors.createBatch(columns.stream().map(Column::type).toList(), rows))));
+                Vectors.createBatch(columns.stream().map(Column::type).toList(), rows))),
+        getLatestSnapshotId());
+  }
+
+  private long getLatestSnapshotId() {
+    try (CatalogSnapshot snapshot = harness.catalog.openLatestSnapshot()) {
+      return snapshot.getSnapshotId();
+    }
   }
 
   private void assertOffsets(long endOffset, LongPredicate isExpected) {

@@ -414,8 +414,9 @@ class ModificationTest {
 
         first.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1")
         other.execute("CREATE TABLE nurses AS SELECT 1 AS id")
-        first.execute("INSERT INTO nurses VALUES (2); INSERT INTO nurses SELECT count(*) FROM nurses")
-        assert_fails("40001", lambda: first.execute("COMMIT"))
+        assert_fails("40001", lambda: first.execute("INSERT INTO nurses VALUES (2); INSERT INTO nurses SELECT count(*) FROM nurses"))
+        first.execute("COMMIT")
+        assert read_column(first, "TABLE nurses") == [1]
         """);
   }
 

@@ -204,6 +204,11 @@ final class ClientSession implements SqlSession {
   }
 
   @Override
+  public boolean hasFailedTransaction() {
+    return transaction.hasFailed();
+  }
+
+  @Override
   public Map<String, String> getReportedParameters() {
     return parameters.getReportedValues();
   }
@@ -398,6 +403,11 @@ final class ClientSession implements SqlSession {
     @Override
     public @Nullable FunnelLayout getFunnelLayout() {
       return funnelLayout;
+    }
+
+    @Override
+    public boolean isQuery() {
+      return !isExplain && portalCommand == null;
     }
 
     @Override

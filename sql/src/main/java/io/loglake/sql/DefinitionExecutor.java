@@ -36,12 +36,16 @@ final class DefinitionExecutor {
   /**
    * A validated statement of an open transaction.
    *
-   * @param targetIds identify the committed tables, views and users that had the statement's names
+   * @param targetIds identify what the statement bound; see {@link DefinitionTargets}
    * @param reservedTableId the id of the table that the statement creates
    */
   record PendingDefinition(
       Command.Definition command, Set<String> targetIds, OptionalLong reservedTableId)
-      implements PendingChanges.Entry {}
+      implements PendingChanges.Entry {
+    PendingDefinition(Command.Definition command) {
+      this(command, Set.of(), OptionalLong.empty());
+    }
+  }
 
   /** The session that commits. {@code cancellationCheck} throws to prevent the commit. */
   record Caller(UserIdentity user, Consumer<String> noticeConsumer, Runnable cancellationCheck) {}
@@ -81,23 +85,24 @@ final class DefinitionExecutor {
     }
   }
 
-  /**
-   * Returns the latest definitions after {@code definitions}, in a batch that is never committed.
-   */
-  DefinitionBatch previewDefinitions(List<PendingDefinition> definitions) {
-    DefinitionBatch batch = catalog.createValidationBatch();
-    definitions.forEach(definition -> addToBatch(batch, definition, _ -> {}, _ -> {}));
-    return batch;
+  /** Adds {@code definitions} to {@code batch}, which is empty and never committed. */
+  DefinitionTargets replayDefinitions(DefinitionBatch batch, List<PendingDefinition> definitions) {
+    var targets = new DefinitionTargets(batch);
+    for (PendingDefinition definition : definitions) {
+      targets.checkTargets(definition, () -> addToBatch(batch, definition, _ -> {}, _ -> {}));
+    }
+    return targets;
   }
 
   /** Returns nothing if IF EXISTS or IF NOT EXISTS skips {@code command}. */
   Optional<PendingDefinition> validateDefinition(
-      List<PendingDefinition> earlier, Command.Definition command) {
-    DefinitionBatch batch = catalog.createValidationBatch();
-    Set<String> targetIds = DefinitionTargets.findTargetIds(batch, command);
-    earlier.forEach(definition -> addToBatch(batch, definition, _ -> {}, _ -> {}));
-    if (!addToBatch(
-        batch, new PendingDefinition(command, targetIds, OptionalLong.empty()), _ -> {}, _ -> {})) {
+      CatalogSnapshot snapshot, List<PendingDefinition> earlier, Command.Definition command) {
+    DefinitionBatch batch = snapshot.createValidationBatch();
+    Optional<Set<String>> targetIds =
+        replayDefinitions(batch, earlier)
+            .recordTargets(
+                command, () -> addToBatch(batch, new PendingDefinition(command), _ -> {}, _ -> {}));
+    if (targetIds.isEmpty()) {
       return Optional.empty();
     }
     return Optional.of(
@@ -105,7 +110,7 @@ final class DefinitionExecutor {
             command instanceof Command.DefineUser define
                 ? UserDirectory.replacePasswordWithVerifier(define)
                 : command,
-            targetIds,
+            targetIds.get(),
             command instanceof Command.CreateTable
                 ? OptionalLong.of(catalog.reserveTableId())
                 : OptionalLong.empty()));
@@ -113,10 +118,7 @@ final class DefinitionExecutor {
 
   void executeDefinition(Command.Definition command, Caller caller) {
     commitEntries(
-        List.of(new PendingDefinition(command, Set.of(), OptionalLong.empty())),
-        _ -> {},
-        caller,
-        catalog::changeDefinitions);
+        List.of(new PendingDefinition(command)), false, caller, catalog::changeDefinitions);
   }
 
   /**
@@ -125,14 +127,7 @@ final class DefinitionExecutor {
    */
   void executeTransaction(
       PendingChanges changes, Caller caller, Consumer<Consumer<DefinitionBatch>> committer) {
-    commitEntries(
-        changes.getEntries(),
-        batch ->
-            changes
-                .getDefinitions()
-                .forEach(definition -> DefinitionTargets.checkSameTargets(batch, definition)),
-        caller,
-        committer);
+    commitEntries(changes.getEntries(), true, caller, committer);
   }
 
   static String getCommandTag(Command.Definition command) {
@@ -151,7 +146,7 @@ final class DefinitionExecutor {
   /** Topics change after validation and before the commit, so a failure leaves no table. */
   private void commitEntries(
       List<PendingChanges.Entry> entries,
-      Consumer<DefinitionBatch> precondition,
+      boolean checksTargets,
       Caller caller,
       Consumer<Consumer<DefinitionBatch>> committer) {
     List<Command.Definition> commands =
@@ -168,11 +163,15 @@ final class DefinitionExecutor {
         batch -> {
           notices.clear();
           authorization.accept(batch);
-          precondition.accept(batch);
+          var targets = new DefinitionTargets(batch);
           List<Consumer<IngestControl>> topicActions = new ArrayList<>();
           UserAccount user = UserDirectory.getAccount(batch, caller.user());
           for (PendingChanges.Entry entry : entries) {
             switch (entry) {
+              case PendingDefinition definition when checksTargets ->
+                  targets.checkTargets(
+                      definition,
+                      () -> addToBatch(batch, definition, topicActions::add, notices::add));
               case PendingDefinition definition ->
                   addToBatch(batch, definition, topicActions::add, notices::add);
               case PendingChanges.PendingWrite pending -> {

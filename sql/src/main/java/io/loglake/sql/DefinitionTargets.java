@@ -3,65 +3,156 @@ package io.loglake.sql;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.Column;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
+import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.parser.Command;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Detects that a name in a transaction's DDL refers to another object at COMMIT. */
+/**
+ * Identifies the objects that a transaction's DDL binds in one batch. Each later statement and the
+ * commit apply that DDL again, to another snapshot, in which it must bind no other object.
+ */
 final class DefinitionTargets {
-  private DefinitionTargets() {}
+  private final DefinitionBatch batch;
 
-  /** Returns the name and the id of each existing object that {@code command} changes. */
-  static Set<String> findTargetIds(DefinitionBatch batch, Command.Definition command) {
-    Stream<String> targetIds =
-        switch (command) {
-          case Command.CreateTable _, Command.CreateView _ -> Stream.empty();
-          case Command.AlterTable alter -> streamRelationIds(batch, List.of(alter.tableName()));
-          case Command.DropTable drop -> streamRelationIds(batch, List.of(drop.name()));
-          case Command.DropViews drop -> streamRelationIds(batch, drop.names());
-          case Command.ChangeGrants change ->
-              Stream.concat(
-                  streamRelationIds(
-                      batch, Objects.requireNonNullElse(change.relationNames(), List.of())),
-                  streamUserIds(batch, change.userNames()));
-          case Command.DefineUser define ->
-              define.isNew() ? Stream.empty() : streamUserIds(batch, List.of(define.name()));
-          case Command.DropUser drop -> streamUserIds(batch, List.of(drop.name()));
-        };
-    return targetIds.collect(Collectors.toUnmodifiableSet());
+  /** The transaction's own views and users get other ids in each batch. */
+  private final long lastCommittedViewId;
+
+  private final Set<String> createdUserNames = new HashSet<>();
+
+  /** {@code batch} must have no changes yet. */
+  DefinitionTargets(DefinitionBatch batch) {
+    this.batch = batch;
+    lastCommittedViewId = ViewDirectory.getLastViewId(batch);
   }
 
-  static void checkSameTargets(DefinitionBatch batch, PendingDefinition definition) {
-    if (!definition.targetIds().containsAll(findTargetIds(batch, definition.command()))) {
-      throw new LogLakeException(
-          ErrorCode.UNDEFINED_OBJECT,
-          "the transaction was rolled back, because another session replaced the table, view, user or password that its %s had seen"
-              .formatted(DefinitionExecutor.getCommandTag(definition.command())));
+  /**
+   * Returns the ids of what {@code command} binds, or nothing if it is skipped.
+   *
+   * @param application adds {@code command} to the batch, and returns false if it is skipped
+   */
+  Optional<Set<String>> recordTargets(Command.Definition command, BooleanSupplier application) {
+    Set<String> targetIds = new HashSet<>();
+    return visitTargets(command, application, targetIds::add)
+        ? Optional.of(Set.copyOf(targetIds))
+        : Optional.empty();
+  }
+
+  /** Runs {@code application}, and throws if {@code definition} binds an unrecorded object. */
+  void checkTargets(PendingDefinition definition, BooleanSupplier application) {
+    visitTargets(
+        definition.command(),
+        application,
+        targetId -> {
+          if (!definition.targetIds().contains(targetId)) {
+            throw new LogLakeException(
+                ErrorCode.SERIALIZATION_FAILURE,
+                "another session replaced, changed or added a table, column, view, user or password that this transaction's %s applies to; retry the transaction"
+                    .formatted(DefinitionExecutor.getCommandTag(definition.command())));
+          }
+        });
+  }
+
+  private boolean visitTargets(
+      Command.Definition command, BooleanSupplier application, Consumer<String> visitor) {
+    streamTargetIds(command).forEach(visitor);
+    boolean isApplied = application.getAsBoolean();
+    if (command instanceof Command.CreateView create) {
+      ViewDirectory.findView(batch, create.name()).orElseThrow().dependencies().stream()
+          .map(this::formatDependency)
+          .forEach(visitor);
+    } else if (command instanceof Command.DefineUser define && define.isNew()) {
+      createdUserNames.add(define.name());
     }
+    return isApplied;
   }
 
-  private static Stream<String> streamRelationIds(DefinitionBatch batch, List<String> names) {
+  private Stream<String> streamTargetIds(Command.Definition command) {
+    return switch (command) {
+      case Command.CreateTable _ -> Stream.empty();
+      case Command.CreateView create ->
+          create.replaces() ? streamRelationIds(List.of(create.name())) : Stream.empty();
+      case Command.DropColumn drop -> streamColumnIds(drop.tableName(), drop.columnName());
+      case Command.RenameColumn rename -> streamColumnIds(rename.tableName(), rename.columnName());
+      case Command.AlterColumnType alter -> streamColumnIds(alter.tableName(), alter.columnName());
+      case Command.AlterTable alter -> streamRelationIds(List.of(alter.tableName()));
+      case Command.DropTable drop -> streamRelationIds(List.of(drop.name()));
+      case Command.DropViews drop -> streamRelationIds(drop.names());
+      case Command.ChangeGrants change ->
+          Stream.concat(streamGrantedIds(change), streamUserIds(change.userNames()));
+      case Command.DefineUser define ->
+          define.isNew() ? Stream.empty() : streamUserIds(List.of(define.name()));
+      case Command.DropUser drop -> streamUserIds(List.of(drop.name()));
+    };
+  }
+
+  private Stream<String> streamRelationIds(List<String> names) {
     return names.stream()
         .flatMap(
             name ->
                 batch
                     .findTable(name)
-                    .map(table -> name + "/table/" + table.tableId())
+                    .map(table -> formatTableId(table.tableId()))
                     .or(
                         () ->
                             ViewDirectory.findView(batch, name)
-                                .map(view -> name + "/view/" + view.viewId()))
+                                .map(view -> formatViewId(view.viewId())))
+                    .map(id -> id + "/" + name)
                     .stream());
   }
 
+  private Stream<String> streamColumnIds(String tableName, String columnName) {
+    List<Integer> fieldIds =
+        batch.findTable(tableName).stream()
+            .flatMap(table -> table.schema().columns().stream())
+            .filter(column -> column.name().equals(columnName))
+            .map(Column::fieldId)
+            .toList();
+    return streamRelationIds(List.of(tableName)).map(id -> id + "/" + fieldIds);
+  }
+
+  /** A REVOKE ON ALL TABLES may also cover later tables, because that grants nothing. */
+  private Stream<String> streamGrantedIds(Command.ChangeGrants change) {
+    if (change.relationNames() instanceof List<String> names) {
+      return streamRelationIds(names);
+    }
+    return !change.isGrant()
+        ? Stream.empty()
+        : Stream.concat(
+            batch.listTables().stream().map(table -> formatTableId(table.tableId())),
+            ViewDirectory.listViews(batch).stream().map(view -> formatViewId(view.viewId())));
+  }
+
   /** The verifier's random salt distinguishes users whose {@code userId} is 0. */
-  private static Stream<String> streamUserIds(DefinitionBatch batch, List<String> names) {
+  private Stream<String> streamUserIds(List<String> names) {
     return names.stream()
+        .filter(name -> !createdUserNames.contains(name))
         .flatMap(name -> UserDirectory.findStoredAccount(batch, name).stream())
-        .map(user -> user.name() + "/user/" + user.userId() + user.scramVerifier());
+        .map(user -> "user/" + user.userId() + user.scramVerifier() + "/" + user.name());
+  }
+
+  private String formatDependency(ViewDefinition.Dependency dependency) {
+    return "%s/%s/%s"
+        .formatted(
+            dependency.isView() ? formatViewId(dependency.id()) : formatTableId(dependency.id()),
+            dependency.name(),
+            dependency.columns());
+  }
+
+  private static String formatTableId(long tableId) {
+    return "table/" + tableId;
+  }
+
+  private String formatViewId(long viewId) {
+    return viewId > lastCommittedViewId
+        ? "new-view/" + (viewId - lastCommittedViewId)
+        : "view/" + viewId;
   }
 }

@@ -23,7 +23,9 @@ import io.loglake.sql.binder.InsertBinder;
 import io.loglake.sql.parser.Command;
 import io.loglake.sql.plan.PlanBuilder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -31,7 +33,6 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
@@ -85,11 +86,8 @@ final class ModificationPlanner {
                   truncate.tableNames().stream()
                       .map(
                           name ->
-                              new TableWrite(
-                                  getTable(name, Command.WritePrivilege.TRUNCATE),
-                                  true,
-                                  List.of(),
-                                  List.of()))
+                              TableWrite.createTruncation(
+                                  getTable(name, Command.WritePrivilege.TRUNCATE)))
                       .toList());
     };
   }
@@ -169,10 +167,11 @@ final class ModificationPlanner {
 
   private Function<PlanRunner, Outcome> planDelete(Command.Delete delete) {
     TableDefinition table = getTable(delete.tableName(), Command.WritePrivilege.DELETE);
-    if (environment.findPendingWrite(table.name()).isEmpty()
+    boolean readsOwnChanges = environment.findPendingWrite(table.name()).isPresent();
+    if (!readsOwnChanges
         && environment.getSnapshot().getTable(table.name()).getDefinition().tableId()
             != table.tableId()) {
-      throw PendingChanges.createConcurrentDdlError(table);
+      throw PendingChanges.createConcurrentDdlError(table.name());
     }
     // At a pinned snapshot, the columns may have other names.
     TableSchema schema =
@@ -185,15 +184,28 @@ final class ModificationPlanner {
     BoundQuery query =
         bindSelection(
             delete.selection(), RowIds.listColumns(schema).stream().map(Column::name).toList());
-    return runner -> {
-      List<Batch> rowIds = readRowIds(runner, query);
-      if (!rowIds.isEmpty() && environment.getSnapshot().findTable(table.tableId()).isPresent()) {
-        transaction.recordDeletion(table.tableId());
-      }
-      return new Outcome(
-          "DELETE " + WriteSize.countRows(rowIds),
-          List.of(new TableWrite(table, false, List.of(), rowIds)));
-    };
+    return runner ->
+        createDeleteOutcome(
+            List.of(createDeletion(table, readRowIds(runner, query), readsOwnChanges)));
+  }
+
+  /** A system table and a pinned snapshot still have the rows that the transaction has removed. */
+  private TableWrite createDeletion(
+      TableDefinition table, List<Batch> selectedIds, boolean readsOwnChanges) {
+    List<Batch> rowIds =
+        readsOwnChanges ? selectedIds : changes.omitRemovedRows(table.tableId(), selectedIds);
+    long snapshotId = environment.getSnapshot().getSnapshotId();
+    if (!rowIds.isEmpty()) {
+      transaction.recordDeletion(table.tableId(), snapshotId);
+    }
+    return TableWrite.createDeletion(table, rowIds, snapshotId);
+  }
+
+  private static Outcome createDeleteOutcome(List<TableWrite> writes) {
+    return new Outcome(
+        "DELETE "
+            + writes.stream().mapToLong(write -> WriteSize.countRows(write.deletedRowIds())).sum(),
+        writes);
   }
 
   private Function<PlanRunner, Outcome> planRejectedRecordDelete(Command.Selection selection) {
@@ -215,29 +227,30 @@ final class ModificationPlanner {
       if (rows.isEmpty()) {
         changes.awaitBackup();
       }
-      return new Outcome(
-          "DELETE " + WriteSize.countRows(rows),
-          rows.stream().flatMap(this::splitByTable).toList());
+      Map<String, List<Batch>> rowIdsByTableName = new HashMap<>();
+      rows.forEach(batch -> splitByTable(batch, rowIdsByTableName));
+      List<TableWrite> writes = new ArrayList<>();
+      rowIdsByTableName.forEach(
+          (name, rowIds) ->
+              writes.add(
+                  createDeletion(
+                      environment.getSnapshot().getTable(name).getDefinition(), rowIds, false)));
+      return createDeleteOutcome(writes);
     };
   }
 
   /** {@code rows} has row ids, followed by the names of their tables. */
-  private Stream<TableWrite> splitByTable(Batch rows) {
+  private static void splitByTable(Batch rows, Map<String, List<Batch>> rowIdsByTableName) {
     BytesVector names = Vectors.flatten(rows.columns().getLast());
     Batch rowIds = new Batch(rows.columns().subList(0, rows.columns().size() - 1), rows.rowCount());
-    return IntStream.range(0, rows.rowCount())
+    IntStream.range(0, rows.rowCount())
         .boxed()
         .collect(Collectors.groupingBy(names::getString))
-        .entrySet()
-        .stream()
-        .map(
-            group ->
-                new TableWrite(
-                    environment.getSnapshot().getTable(group.getKey()).getDefinition(),
-                    false,
-                    List.of(),
-                    List.of(
-                        rowIds.gather(Ints.toArray(group.getValue()), group.getValue().size()))));
+        .forEach(
+            (name, indexes) ->
+                rowIdsByTableName
+                    .computeIfAbsent(name, _ -> new ArrayList<>())
+                    .add(rowIds.gather(Ints.toArray(indexes), indexes.size())));
   }
 
   private BoundQuery bindSelection(Command.Selection selection, List<String> columnNames) {
@@ -245,9 +258,7 @@ final class ModificationPlanner {
         .query()
         .setSelectList(
             new SqlNodeList(
-                columnNames.stream()
-                    .map(name -> new SqlIdentifier(name, SqlParserPos.ZERO))
-                    .toList(),
+                columnNames.stream().map(ModificationPlanner::createQuotedIdentifier).toList(),
                 SqlParserPos.ZERO));
     BoundQuery query = binder.bindStatement(selection.query());
     if (selection.usingJoin() instanceof SqlSelect join) {
@@ -260,6 +271,12 @@ final class ModificationPlanner {
       rejectTargetReferences(usingList);
     }
     return query;
+  }
+
+  /** Unquoted, a name such as {@code session_user} would call a function. */
+  private static SqlIdentifier createQuotedIdentifier(String name) {
+    return new SqlIdentifier(
+        List.of(name), null, SqlParserPos.ZERO, List.of(SqlParserPos.QUOTED_ZERO));
   }
 
   /** Every name resolved beside the target table, so one that fails without it refers to it. */
@@ -283,7 +300,7 @@ final class ModificationPlanner {
     DefinitionExecutor.checkAdministrator(environment.getUser(), getStatementName(create));
     BoundQuery query = binder.bindStatement(create.query().tree());
     return runner -> {
-      DefinitionBatch preview = changes.previewDefinitions();
+      DefinitionBatch preview = environment.previewDefinitions();
       if (preview.findTable(create.name()).isPresent()
           || ViewDirectory.findView(preview, create.name()).isPresent()) {
         if (create.ifNotExists()) {
@@ -319,8 +336,8 @@ final class ModificationPlanner {
   /** {@code producer} passes the result of {@code query} to its argument. */
   private Outcome createTable(
       Command.CreateTable definition, BoundQuery query, Consumer<Consumer<Batch>> producer) {
-    changes.addDefinition(definition);
-    TableDefinition table = changes.previewDefinitions().getTable(definition.name());
+    changes.addDefinition(environment.getDefinitionSnapshot(), definition);
+    TableDefinition table = environment.previewDefinitions().getTable(definition.name());
     List<Column> targets = listDeclaredColumns(table);
     UnaryOperator<Batch> converter = ResultTables.createConverter(query, targets);
     return insertRows(
@@ -362,7 +379,8 @@ final class ModificationPlanner {
   }
 
   private TableDefinition getTable(String name, Command.WritePrivilege privilege) {
-    DefinitionBatch preview = changes.previewDefinitions();
+    environment.checkWriteTarget(name);
+    DefinitionBatch preview = environment.previewDefinitions();
     if (ViewDirectory.findView(preview, name).isPresent()) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,

@@ -17,8 +17,12 @@ import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -40,34 +44,37 @@ final class PendingChanges {
       WriteGrant.checkPrivileges(user, write);
     }
 
-    /**
-     * Equal schemas can differ in their column names: the field id of an uncommitted column goes to
-     * the first transaction that commits one.
-     */
     private void checkDefinition(DefinitionBatch batch) {
-      TableDefinition table = write.table();
-      if (batch
-          .findTable(table.name())
-          .filter(
-              current ->
-                  current.tableId() == table.tableId()
-                      && current.schema().equals(table.schema())
-                      && listColumnNames(current).equals(listColumnNames(table)))
-          .isEmpty()) {
-        throw createConcurrentDdlError(table);
-      }
-    }
-
-    private static List<String> listColumnNames(TableDefinition table) {
-      return Lists.transform(table.schema().columns(), Column::name);
+      checkSameDefinition(write.table(), batch.findTable(write.table().name()));
     }
   }
 
-  static LogLakeException createConcurrentDdlError(TableDefinition table) {
+  /**
+   * Throws unless {@code current} is the table {@code bound}, with the same columns. Equal schemas
+   * can differ in their column names: the field id of an uncommitted column goes to the first
+   * transaction that commits one.
+   */
+  static void checkSameDefinition(TableDefinition bound, Optional<TableDefinition> current) {
+    if (current
+        .filter(
+            table ->
+                table.tableId() == bound.tableId()
+                    && table.schema().equals(bound.schema())
+                    && listColumnNames(table).equals(listColumnNames(bound)))
+        .isEmpty()) {
+      throw createConcurrentDdlError(bound.name());
+    }
+  }
+
+  private static List<String> listColumnNames(TableDefinition table) {
+    return Lists.transform(table.schema().columns(), Column::name);
+  }
+
+  static LogLakeException createConcurrentDdlError(String relationName) {
     return new LogLakeException(
         ErrorCode.SERIALIZATION_FAILURE,
-        "another session changed the definition of table \"%s\"; retry the transaction"
-            .formatted(table.name()));
+        "another session changed the definition of \"%s\"; retry the transaction"
+            .formatted(relationName));
   }
 
   List<Entry> getEntries() {
@@ -80,6 +87,18 @@ final class PendingChanges {
 
   boolean hasWrites() {
     return !writes.isEmpty();
+  }
+
+  boolean createsTable(long tableId) {
+    return definitions.stream()
+        .anyMatch(definition -> definition.reservedTableId().equals(OptionalLong.of(tableId)));
+  }
+
+  List<TableWrite> listWrites(long tableId) {
+    return writes.stream()
+        .map(PendingWrite::write)
+        .filter(write -> write.table().tableId() == tableId)
+        .toList();
   }
 
   WriteSize getWriteSize() {
@@ -147,6 +166,7 @@ final class PendingChanges {
     List<Batch> insertedRows = new ArrayList<>();
     List<DataFile> insertedFiles = new ArrayList<>();
     List<Batch> deletedRowIds = new ArrayList<>();
+    Set<Long> selectionSnapshotIds = new HashSet<>();
     // Shared between batches, because no memory is reserved for them.
     Map<Map.Entry<DataType, Integer>, ColumnVector> nullVectors = new HashMap<>();
     BiFunction<DataType, Integer, ColumnVector> nullVectorFactory =
@@ -156,7 +176,7 @@ final class PendingChanges {
                 _ -> Vectors.createVector(type, Collections.nCopies(rowCount, null)));
     for (TableWrite write : writes) {
       if (write.table().tableId() != table.tableId()) {
-        throw createConcurrentDdlError(table);
+        throw createConcurrentDdlError(table.name());
       }
       if (write.truncates()) {
         insertedRows.clear();
@@ -172,13 +192,15 @@ final class PendingChanges {
                   insertedRows.add(addMissingColumns(rows, fieldIds, table, nullVectorFactory)));
       insertedFiles.addAll(write.insertedFiles());
       deletedRowIds.addAll(write.deletedRowIds());
+      selectionSnapshotIds.addAll(write.selectionSnapshotIds());
     }
     return new TableWrite(
         table,
         writes.stream().anyMatch(TableWrite::truncates),
         insertedRows,
         insertedFiles,
-        deletedRowIds);
+        deletedRowIds,
+        selectionSnapshotIds);
   }
 
   private static Batch addMissingColumns(
@@ -228,7 +250,7 @@ final class PendingChanges {
         .anyMatch(
             written ->
                 written.tableId() == table.tableId() && !written.name().equals(table.name()))) {
-      throw createConcurrentDdlError(table);
+      throw createConcurrentDdlError(table.name());
     }
   }
 

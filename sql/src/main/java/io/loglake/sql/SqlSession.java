@@ -65,6 +65,11 @@ public interface SqlSession extends AutoCloseable {
   /** Returns whether the client is between BEGIN and COMMIT or ROLLBACK. */
   boolean isInTransaction();
 
+  /** Returns whether a statement of the block has failed, and no rollback has undone it. */
+  default boolean hasFailedTransaction() {
+    return false;
+  }
+
   /**
    * Returns the run-time parameters that the wire protocol reports, such as {@code server_version}.
    */
@@ -109,6 +114,11 @@ public interface SqlSession extends AutoCloseable {
 
     /** Returns whether it affects only later statements of the session, as SET and BEGIN do. */
     default boolean changesSession() {
+      return false;
+    }
+
+    /** Returns whether it is a plain query, whose snapshot a portal fixes when it is bound. */
+    default boolean isQuery() {
       return false;
     }
 

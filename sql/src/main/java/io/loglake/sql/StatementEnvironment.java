@@ -1,7 +1,11 @@
 package io.loglake.sql;
 
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.DefinitionBatch;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
@@ -30,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The snapshot, start time and session state that one statement is bound against. Closing it
  * releases the snapshot.
+ *
+ * <p>Every table, view and target is bound against {@link #getDefinitionSnapshot} and the
+ * transaction's own changes. Only under {@code snapshot_id} are tables read from another snapshot,
+ * and then without those changes.
  */
 final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   private final SqlService service;
@@ -38,10 +46,20 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   private final int processId;
   private final Transaction transaction;
   private final CommandExecutor commands;
+  private final OptionalLong pinnedSnapshotId;
 
   private final long startTimeMillis = System.currentTimeMillis();
   private volatile @Nullable CatalogSnapshot snapshot;
   private volatile @Nullable CatalogSnapshot latestSnapshot;
+  private volatile @Nullable CatalogSnapshot transactionSnapshot;
+
+  /**
+   * For a restricted user, the account in {@link #transactionSnapshot}. That snapshot has the rows
+   * and columns that were removed before a later grant.
+   */
+  private volatile UserAccount snapshotUser;
+
+  private volatile ReadSet reads = new ReadSet();
   private @Nullable PlanRunner runner;
   private boolean runsSubplans;
   private @Nullable ZoneId fixedZone;
@@ -58,6 +76,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     this.service = service;
     this.processId = processId;
     this.parameters = parameters;
+    pinnedSnapshotId = parameters.getSnapshotId();
     // One quorum read serves both the authorization and the statement's snapshot.
     latestSnapshot =
         identity.equals(UserIdentity.ADMIN) ? null : service.getCatalog().openLatestSnapshot();
@@ -70,6 +89,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
       close();
       throw failure;
     }
+    snapshotUser = user;
   }
 
   /** Returns an administrator's environment outside any session, for validating a view. */
@@ -91,7 +111,9 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   /** As {@link #listReadableTables}, for a system table that describes their rows. */
   List<TableSnapshot> readTableContents() {
     List<TableSnapshot> tables = listReadableTables();
-    tables.forEach(table -> transaction.recordTableRead(table.getDefinition().tableId()));
+    if (pinnedSnapshotId.isEmpty()) {
+      tables.forEach(table -> reads.addTableId(table.getDefinition().tableId()));
+    }
     return tables;
   }
 
@@ -100,7 +122,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   }
 
   private List<ViewDefinition> listViews() {
-    return ViewDirectory.listViews(getLatestSnapshot()::getProperties);
+    return ViewDirectory.listViews(getDefinitionSnapshot()::getProperties);
   }
 
   @Override
@@ -122,7 +144,29 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   @Override
   public Optional<ViewDefinition> findView(String name) {
     transaction.checkViewRead(name);
-    return ViewDirectory.findView(getLatestSnapshot(), name);
+    Optional<ViewDefinition> view = ViewDirectory.findView(getDefinitionSnapshot(), name);
+    view.ifPresent(this::recordViewRead);
+    return view;
+  }
+
+  private void recordViewRead(ViewDefinition view) {
+    if (user.canReadView(view.viewId()) && !snapshotUser.canReadView(view.viewId())) {
+      throw createLaterGrantError(view.name());
+    }
+    // Replacing or dropping a view changes what it grants, which applies to the next statement.
+    if (transactionSnapshot != null
+        && user.isRestricted()
+        && !ViewDirectory.findView(getLatestSnapshot(), view.name()).equals(Optional.of(view))) {
+      throw PendingChanges.createConcurrentDdlError(view.name());
+    }
+    reads.addView(view);
+  }
+
+  private static LogLakeException createLaterGrantError(String relationName) {
+    return new LogLakeException(
+        ErrorCode.SERIALIZATION_FAILURE,
+        "SELECT on \"%s\" was granted after the transaction's snapshot; retry the transaction"
+            .formatted(relationName));
   }
 
   @Override
@@ -135,12 +179,12 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
 
   @Override
   public boolean canReadTable(long tableId) {
-    return user.canReadTable(tableId);
+    return user.canReadTable(tableId) && snapshotUser.canReadTable(tableId);
   }
 
   @Override
   public boolean canReadView(long viewId) {
-    return user.canReadView(viewId);
+    return user.canReadView(viewId) && snapshotUser.canReadView(viewId);
   }
 
   String setParameter(String name, @Nullable String value, boolean isLocal) {
@@ -173,7 +217,14 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   /** Records the statement as a query of the open transaction or batch, if there is one. */
   void joinTransaction() {
     transaction.beginStatement(startTimeMillis);
-    transaction.recordQuery(() -> getLatestSnapshot().getSnapshotId());
+    transaction.recordQuery(this::getLatestSnapshot);
+    reads = transaction.adoptReads(reads);
+    if (transaction.findSnapshot().orElse(null) instanceof CatalogSnapshot first) {
+      transactionSnapshot = first;
+      if (user.isRestricted()) {
+        snapshotUser = service.getUsers().readAccount(first::getProperties, user.getIdentity());
+      }
+    }
   }
 
   UserAccount getUser() {
@@ -207,38 +258,71 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
 
   @Override
   public Optional<TableWrite> findPendingWrite(String tableName) {
-    Optional<TableWrite> write = transaction.findPendingWrite(tableName, allowsUncommittedTables);
-    getSnapshot()
-        .findTable(tableName)
-        // A written table that another session created after the snapshot has rows that this read
-        // misses.
-        .or(() -> write.flatMap(_ -> getLatestSnapshot().findTable(tableName)))
-        .ifPresent(table -> transaction.recordTableRead(table.getDefinition().tableId()));
-    // At a pinned snapshot, an earlier name reads that snapshot's rows.
-    if (parameters.getSnapshotId().isEmpty()) {
-      write
-          .map(TableWrite::table)
-          .or(() -> getSnapshot().findTable(tableName).map(TableSnapshot::getDefinition))
-          .ifPresent(transaction.getChanges()::checkNotRenamed);
+    TransactionChanges changes = transaction.getChanges();
+    Optional<TableDefinition> stored = findDefinition(getSnapshot(), tableName);
+    if (pinnedSnapshotId.isPresent() && stored.isPresent()) {
+      return Optional.empty();
     }
+    Optional<TableWrite> write =
+        transaction.findPendingWrite(getDefinitionSnapshot(), tableName, allowsUncommittedTables);
+    if (write.isPresent() && changes.createsTable(write.get().table().tableId())) {
+      return write;
+    }
+    if (pinnedSnapshotId.isPresent()) {
+      return Optional.empty();
+    }
+    write.ifPresent(pending -> PendingChanges.checkSameDefinition(pending.table(), stored));
+    stored.ifPresent(
+        table -> {
+          if (user.canReadTable(table.tableId()) && !snapshotUser.canReadTable(table.tableId())) {
+            throw createLaterGrantError(tableName);
+          }
+          changes.checkNotRenamed(table);
+          reads.addTable(table);
+        });
     return write;
+  }
+
+  /** Returns the definitions that the statement's target is bound against. */
+  DefinitionBatch previewDefinitions() {
+    return transaction.getChanges().previewDefinitions(getDefinitionSnapshot());
+  }
+
+  /** Throws if a write to {@code tableName} is already known to conflict with another's DDL. */
+  void checkWriteTarget(String tableName) {
+    reads.checkSameTable(getDefinitionSnapshot(), tableName);
+    if (transactionSnapshot != null && !transaction.getChanges().redefinesRelation(tableName)) {
+      Optional<TableDefinition> bound = findDefinition(getDefinitionSnapshot(), tableName);
+      Optional<TableDefinition> latest = findDefinition(getLatestSnapshot(), tableName);
+      if (bound.isPresent()) {
+        PendingChanges.checkSameDefinition(bound.get(), latest);
+      } else if (latest.isPresent()) {
+        throw PendingChanges.createConcurrentDdlError(tableName);
+      }
+    }
+  }
+
+  private static Optional<TableDefinition> findDefinition(CatalogSnapshot source, String name) {
+    return source.findTable(name).map(TableSnapshot::getDefinition);
+  }
+
+  /** Returns the transaction's snapshot, or else the latest one. Its files may have expired. */
+  CatalogSnapshot getDefinitionSnapshot() {
+    return Objects.requireNonNullElseGet(transactionSnapshot, this::getLatestSnapshot);
   }
 
   @Override
   public CatalogSnapshot getSnapshot() {
     CatalogSnapshot current = snapshot;
     if (current == null) {
-      if (parameters.getSnapshotId().isPresent()) {
+      if (pinnedSnapshotId.isPresent()) {
         CommandExecutor.checkSnapshotPrivilege(user);
+        current = service.getCatalog().openSnapshot(pinnedSnapshotId.getAsLong());
+      } else if (transactionSnapshot instanceof CatalogSnapshot first) {
+        current = service.getCatalog().openSnapshot(first.getSnapshotId());
+      } else {
+        current = getLatestSnapshot();
       }
-      OptionalLong pinnedId =
-          parameters.getSnapshotId().isPresent()
-              ? parameters.getSnapshotId()
-              : transaction.getSnapshotId();
-      current =
-          pinnedId.isPresent()
-              ? service.getCatalog().openSnapshot(pinnedId.getAsLong())
-              : getLatestSnapshot();
       snapshot = current;
     }
     return current;

@@ -56,12 +56,8 @@ final class StatementInsertion implements AutoCloseable {
   }
 
   TableWrite finishWrite() {
-    return new TableWrite(
-        table,
-        false,
-        retainedRows,
-        insertion == null ? List.of() : insertion.finishFiles().dataFiles(),
-        List.of());
+    return TableWrite.createInsertion(
+        table, retainedRows, insertion == null ? List.of() : insertion.finishFiles().dataFiles());
   }
 
   @Override

@@ -2,20 +2,20 @@ package io.loglake.sql;
 
 import com.google.common.collect.Maps;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +35,23 @@ final class Transaction {
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<String> notices = new ArrayList<>();
 
-  /** Keeps {@link #snapshotId} from expiring. */
+  /** Keeps {@link #firstSnapshot} from expiring. */
   private final AtomicReference<@Nullable CatalogSnapshot> heldSnapshot = new AtomicReference<>();
 
-  /** The tables that must not change between {@link #snapshotId} and the commit of a change. */
-  private final Set<Long> requiredTableIds = new HashSet<>();
+  /** Above READ COMMITTED, the oldest snapshot in which a DELETE selected rows of each table. */
+  private final Map<Long, Long> deletionSnapshotIdsByTableId = new HashMap<>();
+
+  private ReadSet reads = new ReadSet();
 
   /** The latest snapshot at the first write. A catalog restore after it prevents the commit. */
   private OptionalLong writeSnapshotId = OptionalLong.empty();
 
-  private OptionalLong snapshotId = OptionalLong.empty();
+  /**
+   * Above READ COMMITTED, the snapshot of the first query, which closes it. The catalog has no
+   * history of views and grants, so a snapshot that is opened by id would have the latest ones.
+   */
+  private @Nullable CatalogSnapshot firstSnapshot;
+
   private boolean hasRunQuery;
   private boolean hasUnusedLocalValue;
   private boolean isInBatch;
@@ -90,6 +97,10 @@ final class Transaction {
     return isInBlock;
   }
 
+  boolean hasFailed() {
+    return hasFailed;
+  }
+
   List<String> takeNotices() {
     List<String> taken =
         List.of("warning", "error").contains(parameters.getValue("client_min_messages"))
@@ -132,36 +143,39 @@ final class Transaction {
   }
 
   /** Above READ COMMITTED, the first query selects the transaction's snapshot. */
-  void recordQuery(LongSupplier latestSnapshotId) {
+  void recordQuery(Supplier<CatalogSnapshot> latestSnapshot) {
     hasRunQuery = parameters.isInTransaction();
     if (hasRunQuery
         && !holdsSnapshot()
         && !parameters.getValue("transaction_isolation").endsWith("committed")) {
-      snapshotId = OptionalLong.of(snapshotId.orElseGet(latestSnapshotId));
-      heldSnapshot.set(service.getCatalog().openSnapshot(snapshotId.getAsLong()));
+      firstSnapshot = findSnapshot().orElseGet(latestSnapshot);
+      heldSnapshot.set(service.getCatalog().openSnapshot(firstSnapshot.getSnapshotId()));
     }
   }
 
-  /** Under SERIALIZABLE, a change commits only if the tables that were read are unchanged. */
-  void recordTableRead(long tableId) {
-    if (parameters.getValue("transaction_isolation").equals("serializable")) {
-      requireUnchangedTable(tableId);
+  /**
+   * Adds what a statement has bound so far, possibly before the transaction began. Returns the set
+   * for its later reads.
+   */
+  ReadSet adoptReads(ReadSet statementReads) {
+    if (!parameters.isInTransaction() || reads.equals(statementReads)) {
+      return statementReads;
     }
-  }
-
-  private void requireUnchangedTable(long tableId) {
-    if (snapshotId.isPresent() && parameters.getSnapshotId().isEmpty()) {
-      requiredTableIds.add(tableId);
-    }
+    reads.addAll(statementReads);
+    return reads;
   }
 
   /** Above READ COMMITTED, two transactions must not both delete a row. */
-  void recordDeletion(long tableId) {
-    requireUnchangedTable(tableId);
+  void recordDeletion(long tableId, long selectionSnapshotId) {
+    if (firstSnapshot != null && !changes.createsTable(tableId)) {
+      deletionSnapshotIdsByTableId.merge(
+          tableId, Math.min(selectionSnapshotId, firstSnapshot.getSnapshotId()), Math::min);
+    }
   }
 
-  OptionalLong getSnapshotId() {
-    return snapshotId;
+  /** Returns {@link #firstSnapshot}, of which only definitions and properties may be read. */
+  Optional<CatalogSnapshot> findSnapshot() {
+    return Optional.ofNullable(firstSnapshot);
   }
 
   boolean holdsSnapshot() {
@@ -218,10 +232,12 @@ final class Transaction {
     return tag;
   }
 
-  /** Returns the command tag. A commit takes effect or fails, because drivers ignore the tag. */
+  /**
+   * Returns the command tag. Drivers ignore it, so the COMMIT of a failed block keeps its settings,
+   * and fails if it discards changes.
+   */
   private String endTransaction(boolean requestsRollback) {
-    boolean discardsChanges = hasFailed && changes.getEntryCount() > 0;
-
+    boolean isAborted = hasFailed;
     releaseSnapshot();
     hasRunQuery = false;
     hasUnusedLocalValue = false;
@@ -231,7 +247,7 @@ final class Transaction {
     boolean isCommitted = false;
     try {
       if (!requestsRollback) {
-        if (discardsChanges) {
+        if (isAborted && changes.getEntryCount() > 0) {
           throw new LogLakeException(
               ErrorCode.FAILED_TRANSACTION,
               "the transaction's changes were rolled back because one of its statements failed");
@@ -242,12 +258,13 @@ final class Transaction {
     } finally {
       changes.truncateEntries(0);
       writeSnapshotId = OptionalLong.empty();
-      snapshotId = OptionalLong.empty();
-      requiredTableIds.clear();
+      firstSnapshot = null;
+      reads = new ReadSet();
+      deletionSnapshotIdsByTableId.clear();
       addEntryBytes(-entryBytes);
       parameters.endTransaction(!isCommitted);
     }
-    return isCommitted ? "COMMIT" : "ROLLBACK";
+    return isCommitted && !isAborted ? "COMMIT" : "ROLLBACK";
   }
 
   /** Returns the command tag. */
@@ -256,11 +273,22 @@ final class Transaction {
     checkWritable(tag);
     if (parameters.isInTransaction()) {
       DefinitionExecutor.checkPrivilege(definition, account);
-      changes.addDefinition(definition);
+      try (CatalogSnapshot latest = service.getCatalog().openLatestSnapshot()) {
+        addDefinition(findSnapshot().orElse(latest), definition);
+      }
     } else {
       service.getDefinitions().executeDefinition(definition, caller);
     }
     return tag;
+  }
+
+  private void addDefinition(CatalogSnapshot snapshot, Command.Definition definition) {
+    if (definition instanceof Command.AlterTable alter) {
+      reads.checkSameTable(snapshot, alter.tableName());
+    } else if (definition instanceof Command.DropTable drop) {
+      reads.checkSameTable(snapshot, drop.name());
+    }
+    changes.addDefinition(snapshot, definition);
   }
 
   /** Throws unless the statement called {@code tag} may change anything now. */
@@ -294,11 +322,12 @@ final class Transaction {
   }
 
   /** See {@link TransactionChanges#findPendingWrite}. */
-  Optional<TableWrite> findPendingWrite(String tableName, boolean allowsEmptyTable) {
+  Optional<TableWrite> findPendingWrite(
+      CatalogSnapshot snapshot, String tableName, boolean allowsEmptyTable) {
     if (hasFailed && changes.affectsRelation(tableName)) {
       checkNotFailed();
     }
-    return changes.findPendingWrite(tableName, allowsEmptyTable);
+    return changes.findPendingWrite(snapshot, tableName, allowsEmptyTable);
   }
 
   /** Refuses a read of {@code viewName} that would miss this transaction's own DDL. */
@@ -390,14 +419,32 @@ final class Transaction {
 
   private void applyChanges() {
     changes.commitChanges(
-        caller,
-        batch -> {
-          snapshotId.ifPresent(batch::requireSnapshot);
-          writeSnapshotId.ifPresent(batch::requireSnapshot);
-          requiredTableIds.forEach(
-              tableId -> batch.requireUnchanged(tableId, snapshotId.orElseThrow()));
-        },
-        commitQueryFactory);
+        caller, builder -> batch -> buildCommit(batch, builder), commitQueryFactory);
+  }
+
+  /** Adds the changes of {@code builder}, and the preconditions of the isolation level. */
+  private void buildCommit(DefinitionBatch batch, Consumer<DefinitionBatch> builder) {
+    writeSnapshotId.ifPresent(batch::requireSnapshot);
+    if (firstSnapshot == null) {
+      builder.accept(batch);
+      return;
+    }
+    long snapshotId = firstSnapshot.getSnapshotId();
+    batch.requireSnapshot(snapshotId);
+    deletionSnapshotIdsByTableId.forEach(batch::requireUnchanged);
+    if (parameters.getValue("transaction_isolation").equals("serializable")) {
+      reads.checkSameViews(batch);
+      reads.getTableIds().forEach(tableId -> batch.requireUnchanged(tableId, snapshotId));
+    }
+    List<Long> existingTableIds =
+        reads.getTableIds().stream()
+            .filter(tableId -> batch.findTable(tableId).isPresent())
+            .toList();
+    builder.accept(batch);
+    // A transaction that copies a table and then empties it must not remove rows that it never saw.
+    existingTableIds.stream()
+        .filter(tableId -> batch.findTable(tableId).isEmpty() || changes.truncatesTable(tableId))
+        .forEach(tableId -> batch.requireNoAppends(tableId, snapshotId));
   }
 
   private void checkInBlock() {

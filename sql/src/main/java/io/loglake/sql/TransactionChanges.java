@@ -1,11 +1,14 @@
 package io.loglake.sql;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.RowIdSet;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableWrite;
+import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.format.RowInsertion;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
@@ -18,6 +21,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Validates, accounts for and commits the {@link PendingChanges} of a session's transactions. */
@@ -58,16 +62,48 @@ final class TransactionChanges {
     return pending.getWriteSize();
   }
 
-  /** Returns the latest definitions after the pending DDL. */
-  DefinitionBatch previewDefinitions() {
-    return service.getDefinitions().previewDefinitions(pending.getDefinitions());
+  boolean createsTable(long tableId) {
+    return pending.createsTable(tableId);
   }
 
-  void addDefinition(Command.Definition command) {
+  boolean truncatesTable(long tableId) {
+    return pending.listWrites(tableId).stream().anyMatch(TableWrite::truncates);
+  }
+
+  /** Returns the {@code rowIds} of committed rows that no pending write removes. */
+  List<Batch> omitRemovedRows(long tableId, List<Batch> rowIds) {
+    if (truncatesTable(tableId)) {
+      return List.of();
+    }
+    List<Batch> deletedRowIds =
+        pending.listWrites(tableId).stream()
+            .flatMap(write -> write.deletedRowIds().stream())
+            .toList();
+    return deletedRowIds.isEmpty()
+        ? rowIds
+        : rowIds.stream()
+            .map(new RowIdSet(deletedRowIds)::filterAbsentIds)
+            .filter(ids -> ids.rowCount() > 0)
+            .toList();
+  }
+
+  /** Returns the definitions of {@code snapshot} after the pending DDL. */
+  DefinitionBatch previewDefinitions(CatalogSnapshot snapshot) {
+    return replayDefinitions(snapshot.createValidationBatch(), pending.getDefinitions());
+  }
+
+  private DefinitionBatch replayDefinitions(
+      DefinitionBatch batch, List<PendingDefinition> definitions) {
+    service.getDefinitions().replayDefinitions(batch, definitions);
+    return batch;
+  }
+
+  /** Binds {@code command} against {@code snapshot} and the pending DDL. */
+  void addDefinition(CatalogSnapshot snapshot, Command.Definition command) {
     Transaction.checkEntryCount(pending.getDefinitions(), "DDL statements");
     service
         .getDefinitions()
-        .validateDefinition(pending.getDefinitions(), command)
+        .validateDefinition(snapshot, pending.getDefinitions(), command)
         .ifPresent(
             definition -> {
               definitionMemory.accept(estimateBytes(definition));
@@ -146,7 +182,8 @@ final class TransactionChanges {
    * is readable only after a write, because a client that polls it for its topic's records would
    * never end.
    */
-  Optional<TableWrite> findPendingWrite(String tableName, boolean allowsEmptyTable) {
+  Optional<TableWrite> findPendingWrite(
+      CatalogSnapshot snapshot, String tableName, boolean allowsEmptyTable) {
     List<PendingChanges.Entry> entries = pending.listEntries(tableName);
     if (entries.isEmpty()) {
       return Optional.empty();
@@ -164,7 +201,9 @@ final class TransactionChanges {
     }
     return Optional.of(
         PendingChanges.mergeTableWrites(
-            writes.isEmpty() ? previewDefinitions().getTable(tableName) : writes.getLast().table(),
+            writes.isEmpty()
+                ? previewDefinitions(snapshot).getTable(tableName)
+                : writes.getLast().table(),
             writes));
   }
 
@@ -179,17 +218,19 @@ final class TransactionChanges {
   /**
    * Commits all changes in one catalog command, or none.
    *
-   * @param precondition adds the transaction's requirements to the batch
+   * @param requirements wraps the builder of the batch, to add the transaction's preconditions
    * @param queryFactory creates the cancelable query that writes the files
    */
   void commitChanges(
       DefinitionExecutor.Caller caller,
-      Consumer<DefinitionBatch> precondition,
+      UnaryOperator<Consumer<DefinitionBatch>> requirements,
       Supplier<RunningQuery> queryFactory) {
     DefinitionExecutor executor = service.getDefinitions();
     if (pending.hasWrites()) {
-
-      List<TableWrite> writes = pending.mergeWrites(executor::previewDefinitions);
+      List<TableWrite> writes =
+          pending.mergeWrites(
+              definitions ->
+                  replayDefinitions(service.getCatalog().createValidationBatch(), definitions));
       boolean mayRewriteInsertedFiles =
           writes.stream()
               .anyMatch(
@@ -208,12 +249,12 @@ final class TransactionChanges {
                           service
                               .getWriteCommitter()
                               .commitWrites(
-                                  writes, precondition.andThen(builder), runner::checkCanceled)));
+                                  writes, requirements.apply(builder), runner::checkCanceled)));
     } else if (hasDefinitions()) {
       executor.executeTransaction(
           pending,
           caller,
-          builder -> service.getCatalog().changeDefinitions(precondition.andThen(builder)));
+          builder -> service.getCatalog().changeDefinitions(requirements.apply(builder)));
     }
   }
 

@@ -58,8 +58,12 @@ final class ViewDirectory {
     batch.setProperty(KEY_PREFIX + view.name(), null);
   }
 
+  static long getLastViewId(DefinitionBatch batch) {
+    return batch.findProperty(LAST_ID_KEY).map(Long::parseLong).orElse(0L);
+  }
+
   static long allocateViewId(DefinitionBatch batch) {
-    long viewId = batch.findProperty(LAST_ID_KEY).map(Long::parseLong).orElse(0L) + 1;
+    long viewId = getLastViewId(batch) + 1;
     batch.setProperty(LAST_ID_KEY, Long.toString(viewId));
     return viewId;
   }

@@ -18,6 +18,10 @@ final class InterceptedCatalog {
       Reflection.newProxy(
           Catalog.class, (_, method, arguments) -> interceptCall(method, arguments));
   final AtomicReference<Runnable> quorumReadHook = new AtomicReference<>(() -> {});
+
+  /** Runs once a snapshot has been opened. */
+  final AtomicReference<Runnable> snapshotReadHook = new AtomicReference<>(() -> {});
+
   final AtomicReference<Runnable> preCommitHook = new AtomicReference<>(() -> {});
   final Set<CatalogSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
   int quorumReadCount;
@@ -51,6 +55,7 @@ final class InterceptedCatalog {
 
   private CatalogSnapshot trackSnapshot(CatalogSnapshot snapshot) {
     openSnapshots.add(snapshot);
+    snapshotReadHook.getAndSet(() -> {}).run();
     return Reflection.newProxy(
         CatalogSnapshot.class,
         (_, method, arguments) -> {

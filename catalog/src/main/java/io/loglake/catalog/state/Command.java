@@ -35,8 +35,13 @@ public sealed interface Command {
       List<TableUpdate> fileUpdates)
       implements Command {}
 
-  /** The precondition that no statement has changed a table after {@code snapshotId}. */
-  record TableRead(long tableId, long snapshotId) {}
+  /**
+   * The precondition that no statement has changed a table after {@code snapshotId}.
+   *
+   * @param excludesAppends whether ingest must not have added files either; false in the entries of
+   *     earlier versions
+   */
+  record TableRead(long tableId, long snapshotId, boolean excludesAppends) {}
 
   /**
    * Only in stored log entries: a {@link CommitTransaction} with a snapshot for each table command.

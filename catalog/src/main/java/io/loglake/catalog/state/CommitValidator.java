@@ -123,18 +123,31 @@ final class CommitValidator {
     if (table != null && table.getVersion() <= read.snapshotId()) {
       return;
     }
+    String tableName = table == null ? Long.toString(read.tableId()) : table.getDefinition().name();
+    List<TableUpdate> updates =
+        state.listSnapshotsAfter(read.snapshotId()).stream()
+            .flatMap(snapshot -> Stream.ofNullable(snapshot.commit()))
+            .flatMap(commit -> commit.updates().stream())
+            .filter(update -> update.tableId() == read.tableId())
+            .toList();
     if (read.snapshotId() < state.getHeader().firstStoredSnapshotId()
-        || state.listSnapshotsAfter(read.snapshotId()).stream()
-            .flatMap(snapshot -> Objects.requireNonNull(snapshot.commit()).updates().stream())
-            .anyMatch(
-                update -> update.tableId() == read.tableId() && update.operation().isStatement())) {
+        || updates.stream().anyMatch(update -> update.operation().isStatement())) {
       throw new LogLakeException(
           ErrorCode.SERIALIZATION_FAILURE,
           "Another transaction changed a table that this one had read; retry it: table=%s, snapshotId=%d"
-              .formatted(
-                  table == null ? read.tableId() : table.getDefinition().name(),
-                  read.snapshotId()));
+              .formatted(tableName, read.snapshotId()));
     }
+    if (read.excludesAppends() && updates.stream().anyMatch(CommitValidator::appendsFiles)) {
+      throw new LogLakeException(
+          ErrorCode.SERIALIZATION_FAILURE,
+          "TRUNCATE or DROP TABLE would remove records that were ingested after the transaction read the table; retry it, or use DELETE: table=%s, snapshotId=%d"
+              .formatted(tableName, read.snapshotId()));
+    }
+  }
+
+  private static boolean appendsFiles(TableUpdate update) {
+    return update.operation() == Operation.APPEND
+        && !(update.addedFiles().isEmpty() && update.addedRejectedFiles().isEmpty());
   }
 
   static Optional<String> findFileConflict(

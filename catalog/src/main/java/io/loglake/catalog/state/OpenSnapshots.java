@@ -3,6 +3,7 @@ package io.loglake.catalog.state;
 import com.google.common.collect.TreeMultiset;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.table.TableSnapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,11 @@ public final class OpenSnapshots {
     @Override
     public Map<String, Catalog.Property> getProperties(String keyPrefix) {
       return view.getProperties(keyPrefix);
+    }
+
+    @Override
+    public DefinitionBatch createValidationBatch() {
+      return new TransactionBuilder(state, view);
     }
 
     @Override

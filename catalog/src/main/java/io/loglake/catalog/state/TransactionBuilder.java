@@ -53,8 +53,18 @@ final class TransactionBuilder implements DefinitionBatch {
   }
 
   TransactionBuilder(CatalogState state, long tableIdOffset, int minFieldId) {
+    this(state, state.getView(), tableIdOffset, minFieldId);
+  }
+
+  /** Creates a batch that only validates, against a view that need not be the latest. */
+  TransactionBuilder(CatalogState state, CatalogView view) {
+    this(state, view, 0, TableDefinitions.computeMinFieldId(state.getIncarnation()));
+  }
+
+  private TransactionBuilder(
+      CatalogState state, CatalogView view, long tableIdOffset, int minFieldId) {
     this.state = state;
-    this.view = state.getView();
+    this.view = view;
     this.snapshot = view.snapshot();
     this.tableIdOffset = tableIdOffset;
     this.minFieldId = minFieldId;
@@ -183,7 +193,12 @@ final class TransactionBuilder implements DefinitionBatch {
 
   @Override
   public void requireUnchanged(long tableId, long snapshotId) {
-    reads.add(new Command.TableRead(tableId, snapshotId));
+    reads.add(new Command.TableRead(tableId, snapshotId, false));
+  }
+
+  @Override
+  public void requireNoAppends(long tableId, long snapshotId) {
+    reads.add(new Command.TableRead(tableId, snapshotId, true));
   }
 
   @Override

@@ -33,17 +33,29 @@ public final class RowIds {
    * Returns the ids of {@code rows}, a batch of {@link #listColumns}. No value of an id is NULL.
    */
   public static Batch computeIds(Batch rows) {
-    LongVector nullableTimes = (LongVector) rows.getColumn(TIME_INDEX);
-    long[] times = new long[rows.rowCount()];
-    long[] buckets = new long[rows.rowCount()];
-    for (int row = 0; row < rows.rowCount(); row++) {
-      times[row] = nullableTimes.isNull(row) ? Long.MIN_VALUE : nullableTimes.values()[row];
-      buckets[row] = Buckets.computeBucket(rows.getColumn(BUCKET_INDEX), row);
-    }
     List<ColumnVector> columns = new ArrayList<>(rows.columns());
-    columns.set(TIME_INDEX, new LongVector(times, null, times.length));
-    columns.set(BUCKET_INDEX, new LongVector(buckets, null, buckets.length));
+    columns.set(TIME_INDEX, computeTimes(rows.getColumn(TIME_INDEX), rows.rowCount()));
+    columns.set(BUCKET_INDEX, computeBuckets(rows.getColumn(BUCKET_INDEX), rows.rowCount()));
     return new Batch(columns, rows.rowCount());
+  }
+
+  /** Returns column {@link #TIME_INDEX} of the ids, from the values of the time column. */
+  public static LongVector computeTimes(ColumnVector values, int rowCount) {
+    LongVector nullableTimes = (LongVector) values;
+    long[] times = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      times[row] = nullableTimes.isNull(row) ? Long.MIN_VALUE : nullableTimes.values()[row];
+    }
+    return new LongVector(times, null, rowCount);
+  }
+
+  /** Returns column {@link #BUCKET_INDEX} of the ids, from the values of the bucket key. */
+  public static LongVector computeBuckets(ColumnVector keys, int rowCount) {
+    long[] buckets = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      buckets[row] = Buckets.computeBucket(keys, row);
+    }
+    return new LongVector(buckets, null, rowCount);
   }
 
   /** Returns the ids of {@code rows}, whose {@code columns} include {@link #listColumns}. */

@@ -2,6 +2,7 @@ package io.loglake.core.table;
 
 import io.loglake.core.vector.Batch;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What a transaction changes in the rows of one table.
@@ -13,19 +14,27 @@ import java.util.List;
  * @param insertedFiles stored files with the rows of large statements, and their final offsets
  * @param deletedRowIds batches of {@link RowIds}, of committed rows, rejected records and inserted
  *     rows
+ * @param selectionSnapshotIds the snapshots in which {@code deletedRowIds} were selected
  */
 public record TableWrite(
     TableDefinition table,
     boolean truncates,
     List<Batch> insertedRows,
     List<DataFile> insertedFiles,
-    List<Batch> deletedRowIds) {
-  public TableWrite(
-      TableDefinition table,
-      boolean truncates,
-      List<Batch> insertedRows,
-      List<Batch> deletedRowIds) {
-    this(table, truncates, insertedRows, List.of(), deletedRowIds);
+    List<Batch> deletedRowIds,
+    Set<Long> selectionSnapshotIds) {
+  public static TableWrite createTruncation(TableDefinition table) {
+    return new TableWrite(table, true, List.of(), List.of(), List.of(), Set.of());
+  }
+
+  public static TableWrite createInsertion(
+      TableDefinition table, List<Batch> rows, List<DataFile> files) {
+    return new TableWrite(table, false, rows, files, List.of(), Set.of());
+  }
+
+  public static TableWrite createDeletion(
+      TableDefinition table, List<Batch> rowIds, long selectionSnapshotId) {
+    return new TableWrite(table, false, List.of(), List.of(), rowIds, Set.of(selectionSnapshotId));
   }
 
   public long countInsertedRows() {

@@ -91,6 +91,7 @@ public final class ScalarRegistry {
     KeyedValues.register(this);
     PlannerChecks.register(this);
     BucketSample.register(this);
+    RowIdFunctions.register(this);
     BackendSignals.register(this);
     ParameterFunctions.register(this);
     ObjectNameFunctions.register(this);

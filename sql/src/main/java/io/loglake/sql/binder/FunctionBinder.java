@@ -8,6 +8,7 @@ import io.loglake.engine.AggregateCatalog;
 import io.loglake.engine.aggregate.FunnelMode;
 import io.loglake.engine.expression.FunctionCatalog;
 import io.loglake.engine.function.BucketSample;
+import io.loglake.engine.function.RowIdFunctions;
 import io.loglake.engine.function.Signature;
 import io.loglake.engine.function.TypeRules;
 import io.loglake.engine.plan.AggregateCall;
@@ -79,7 +80,9 @@ final class FunctionBinder {
           "floor_to_bigint",
           "subtract_to_micros",
           "subtract_to_seconds",
-          BucketSample.FUNCTION);
+          BucketSample.FUNCTION,
+          RowIdFunctions.TIME,
+          RowIdFunctions.BUCKET);
 
   private static final Set<String> ORDERED_SET_AGGREGATES =
       Set.of("percentile_cont", "percentile_disc", "mode");

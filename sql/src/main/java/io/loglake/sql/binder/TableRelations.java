@@ -3,11 +3,13 @@ package io.loglake.sql.binder;
 import com.google.common.collect.Lists;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.RowIds;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.function.RowIdFunctions;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.PlanNode.JoinType;
@@ -17,6 +19,7 @@ import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Builds the relation of a table's rows as its transaction sees them. */
@@ -50,7 +53,7 @@ final class TableRelations {
                       write, indexes.stream().map(schema.columns()::get).toList())));
     }
     if (parts.isEmpty() || !write.insertedRows().isEmpty()) {
-      parts.add(createSource(schema.columns(), write.insertedRows(), allocator));
+      parts.add(createSource(createOutputs(schema.columns(), allocator), write.insertedRows()));
     }
     Relation rows =
         parts.size() == 1
@@ -62,24 +65,33 @@ final class TableRelations {
     if (write.deletedRowIds().isEmpty()) {
       return rows;
     }
-    Relation deleted = createSource(Column.HIDDEN_COLUMNS, write.deletedRowIds(), allocator);
+    List<Expression> ids =
+        RowIds.listColumns(schema).stream()
+            .map(column -> rows.listOutputs().get(schema.getColumnIndex(column.fieldId())))
+            .collect(Collectors.toCollection(ArrayList<Expression>::new));
+    ids.set(
+        RowIds.TIME_INDEX,
+        ScalarExpressions.createCall(RowIdFunctions.TIME, ids.get(RowIds.TIME_INDEX)));
+    ids.set(
+        RowIds.BUCKET_INDEX,
+        ScalarExpressions.createCall(RowIdFunctions.BUCKET, ids.get(RowIds.BUCKET_INDEX)));
+    Relation deleted =
+        createSource(
+            ids.stream().map(id -> allocator.createColumn(id.type())).toList(),
+            write.deletedRowIds());
     List<Expression> equalities =
-        IntStream.range(0, Column.HIDDEN_COLUMNS.size())
+        IntStream.range(0, ids.size())
             .mapToObj(
                 index ->
                     ScalarExpressions.createCall(
-                        "=",
-                        rows.listOutputs()
-                            .get(schema.getColumnIndex(Column.HIDDEN_COLUMNS.get(index).fieldId())),
-                        deleted.listOutputs().get(index)))
+                        "=", ids.get(index), deleted.listOutputs().get(index)))
             .toList();
     return new Relation.Join(JoinType.ANTI, rows, deleted, Predicates.createAnd(equalities));
   }
 
-  private static Relation createSource(
-      List<Column> columns, List<Batch> batches, ColumnAllocator allocator) {
+  private static Relation createSource(List<ColumnReference> outputs, List<Batch> batches) {
     return new Relation.Source(
-        createOutputs(columns, allocator),
+        outputs,
         batches.stream().mapToLong(Batch::rowCount).sum(),
         false,
         indexes ->

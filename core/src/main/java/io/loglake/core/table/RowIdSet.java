@@ -1,20 +1,18 @@
-package io.loglake.compaction;
+package io.loglake.core.table;
 
-import io.loglake.core.table.BucketRange;
-import io.loglake.core.table.DataFile;
-import io.loglake.core.table.RowIds;
-import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.LongVector;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** A hash index over batches of {@link RowIds}, with the time range of each bucket. Immutable. */
-final class RowIdSet {
+public final class RowIdSet {
   private final List<Batch> batches;
   private final long rowCount;
 
@@ -25,7 +23,7 @@ final class RowIdSet {
 
   private final NavigableMap<Integer, TimeRange> timesByBucket;
 
-  RowIdSet(List<Batch> batches) {
+  public RowIdSet(List<Batch> batches) {
     this.batches = List.copyOf(batches);
     rowCount = batches.stream().mapToLong(Batch::rowCount).sum();
     slots = new long[Math.toIntExact(rowCount * 3 / 2 + 1)];
@@ -45,29 +43,42 @@ final class RowIdSet {
   }
 
   /** Counts an id once for each row that was selected with it. */
-  long getRowCount() {
+  public long getRowCount() {
     return rowCount;
   }
 
   /** The set must not be empty. */
-  BucketRange getBuckets() {
+  public BucketRange getBuckets() {
     return new BucketRange(timesByBucket.firstKey(), timesByBucket.lastKey() + 1);
   }
 
   /** The set must not be empty. */
-  TimeRange getTimes() {
+  public TimeRange getTimes() {
     return timesByBucket.values().stream().reduce(RowIdSet::uniteTimes).orElseThrow();
   }
 
-  boolean containsId(Batch ids, int row) {
-    return slots[findSlot(ids, row)] != 0;
+  public long countDistinctIds() {
+    return Arrays.stream(slots).filter(slot -> slot != 0).count();
+  }
+
+  /** Returns a number that no other id of this set has, or -1 if the set lacks the id. */
+  public int findIndex(Batch ids, int row) {
+    int index = findSlot(ids, row);
+    return slots[index] == 0 ? -1 : index;
+  }
+
+  /** Returns the rows of {@code ids} that this set lacks. */
+  public Batch filterAbsentIds(Batch ids) {
+    int[] rows =
+        IntStream.range(0, ids.rowCount()).filter(row -> findIndex(ids, row) < 0).toArray();
+    return ids.gather(rows, rows.length);
   }
 
   /**
    * Returns the ascending bucket ranges in which {@code file} may have rows of this set, with their
    * times.
    */
-  Map<BucketRange, TimeRange> findCandidateRanges(DataFile file) {
+  public Map<BucketRange, TimeRange> findCandidateRanges(DataFile file) {
     LinkedHashMap<BucketRange, TimeRange> ranges = new LinkedHashMap<>();
     timesByBucket
         .subMap(file.buckets().start(), file.buckets().end())

@@ -1,0 +1,64 @@
+package io.loglake.sql;
+
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.DefinitionBatch;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.sql.binder.ViewDefinition;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The committed tables and views that the queries of a transaction have bound. */
+final class ReadSet {
+  private final Set<Long> tableIds = new HashSet<>();
+
+  /** The table that each name first stood for. */
+  private final Map<String, Long> tableIdsByName = new HashMap<>();
+
+  private final Map<Long, ViewDefinition> viewsById = new HashMap<>();
+
+  void addTable(TableDefinition table) {
+    tableIds.add(table.tableId());
+    tableIdsByName.putIfAbsent(table.name(), table.tableId());
+  }
+
+  /** Records a read of the table's rows that does not use its name. */
+  void addTableId(long tableId) {
+    tableIds.add(tableId);
+  }
+
+  void addView(ViewDefinition view) {
+    viewsById.putIfAbsent(view.viewId(), view);
+  }
+
+  void addAll(ReadSet later) {
+    tableIds.addAll(later.tableIds);
+    later.tableIdsByName.forEach(tableIdsByName::putIfAbsent);
+    later.viewsById.forEach(viewsById::putIfAbsent);
+  }
+
+  Set<Long> getTableIds() {
+    return tableIds;
+  }
+
+  /** Throws if the transaction has read another table than {@code snapshot} has under the name. */
+  void checkSameTable(CatalogSnapshot snapshot, String name) {
+    if (snapshot.findTable(name).orElse(null) instanceof TableSnapshot table
+        && tableIdsByName.get(name) instanceof Long readTableId
+        && readTableId != table.getDefinition().tableId()) {
+      throw PendingChanges.createConcurrentDdlError(name);
+    }
+  }
+
+  /** Throws if a view has changed. {@code batch} must have none of the transaction's DDL. */
+  void checkSameViews(DefinitionBatch batch) {
+    for (ViewDefinition view : viewsById.values()) {
+      if (!ViewDirectory.findView(batch, view.name()).equals(Optional.of(view))) {
+        throw PendingChanges.createConcurrentDdlError(view.name());
+      }
+    }
+  }
+}

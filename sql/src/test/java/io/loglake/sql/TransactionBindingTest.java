@@ -1,0 +1,151 @@
+package io.loglake.sql;
+
+import static io.loglake.sql.SqlFixture.assertErrorCode;
+import static io.loglake.sql.SqlFixture.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.loglake.core.ErrorCode;
+import io.loglake.core.config.Settings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A transaction binds its names against one snapshot, while another session changes them. */
+final class TransactionBindingTest {
+  private final SqlFixture fixture = new SqlFixture();
+  private final SqlSession session = fixture.service.openSession("admin", Map.of());
+
+  TransactionBindingTest() {
+    fixture.service.attachWriteCommitter(
+        (_, definitions, _) -> fixture.catalog.changeDefinitions(definitions));
+    executeScript(
+        fixture.session,
+        "CREATE TABLE t (a INTEGER, b INTEGER); CREATE TABLE u (a INTEGER, b INTEGER); CREATE VIEW v AS SELECT 1 AS n; CREATE USER ann PASSWORD 'secret' ROLE restricted");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          BEGIN; CREATE VIEW w AS TABLE t | ALTER TABLE t ADD COLUMN ssn TEXT | COMMIT
+          BEGIN; CREATE VIEW w AS TABLE t | DROP TABLE t; ALTER TABLE u RENAME TO t | COMMIT
+          BEGIN; CREATE VIEW w AS TABLE v | CREATE OR REPLACE VIEW v AS SELECT 1 AS n, 2 AS ssn | COMMIT
+          BEGIN; ALTER TABLE t RENAME TO r; CREATE VIEW w AS TABLE r | ALTER TABLE t ADD COLUMN ssn TEXT | COMMIT
+          BEGIN; CREATE OR REPLACE VIEW w AS TABLE t | CREATE VIEW w AS TABLE u | COMMIT
+          BEGIN; GRANT SELECT ON ALL TABLES IN SCHEMA public TO ann | CREATE TABLE payroll (a INTEGER) | COMMIT
+          BEGIN; ALTER TABLE t DROP COLUMN a | ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a | COMMIT
+          BEGIN; INSERT INTO t VALUES (1) | DROP TABLE t; ALTER TABLE u RENAME TO t | TABLE t
+          BEGIN; TABLE t | DROP TABLE t; ALTER TABLE u RENAME TO t | TRUNCATE t
+          BEGIN; TABLE t | DROP TABLE t; ALTER TABLE u RENAME TO t | DROP TABLE t
+          BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 | DROP TABLE t; ALTER TABLE u RENAME TO t | TRUNCATE t
+          BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 | DROP TABLE t; ALTER TABLE u RENAME TO t | DROP TABLE t; COMMIT
+          BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 | ALTER TABLE t DROP COLUMN a; ALTER TABLE t ADD COLUMN c INTEGER | INSERT INTO t TABLE t
+          BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO t TABLE v | CREATE OR REPLACE VIEW v AS SELECT 2 AS n | COMMIT
+          """)
+  void failsIfANameStandsForSomethingElse(
+      String earlierSql, String concurrentSql, String laterSql) {
+    executeScript(session, earlierSql);
+    executeScript(fixture.session, concurrentSql);
+    List<String> statements = session.splitStatements(laterSql);
+    statements.subList(0, statements.size() - 1).forEach(sql -> queryRows(session, sql));
+
+    assertErrorCode(session, statements.getLast(), ErrorCode.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void commitsItsOwnViewsAndUsersBesideUnrelatedDefinitions() {
+    executeScript(
+        session,
+        "BEGIN; CREATE VIEW w AS TABLE v; CREATE VIEW x AS TABLE w; CREATE USER bob PASSWORD 'secret' ROLE restricted; GRANT SELECT ON x TO bob; ALTER TABLE t DROP COLUMN a");
+    executeScript(fixture.session, "CREATE VIEW y AS TABLE u; ALTER TABLE t ADD COLUMN c INTEGER");
+    queryRows(session, "COMMIT");
+
+    assertThat(queryRows(fixture.service.openSession("bob", Map.of()), "TABLE x"))
+        .containsExactly("1");
+  }
+
+  @Test
+  void readsTheViewsOfItsSnapshotEvenAfterAnIdleTimeout() {
+    InterceptedCatalog catalog = new InterceptedCatalog(fixture.catalog);
+    SqlSession idleSession =
+        new SqlService(catalog.proxy, fixture, fixture.store, Settings.DEFAULTS, Duration.ZERO)
+            .openSession("admin", Map.of());
+    executeScript(idleSession, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    idleSession.finishRequest();
+    await().until(catalog.openSnapshots::isEmpty);
+    fixture.queryRows("CREATE OR REPLACE VIEW v AS SELECT 2 AS n");
+
+    assertThat(queryRows(idleSession, "TABLE v")).containsExactly("1");
+  }
+
+  @Test
+  void bindsTheTargetAndTheSourceOfAStatementInOneSnapshot() {
+    InterceptedCatalog catalog = new InterceptedCatalog(fixture.catalog);
+    SqlService service = new SqlService(catalog.proxy, fixture, fixture.store, Settings.DEFAULTS);
+    service.attachWriteCommitter(
+        (_, definitions, _) -> fixture.catalog.changeDefinitions(definitions));
+    SqlSession writer = service.openSession("admin", Map.of());
+    SqlSession.Statement statement = writer.prepareStatement("INSERT INTO t TABLE t", List.of());
+    catalog.snapshotReadHook.set(
+        () ->
+            executeScript(
+                fixture.session,
+                "ALTER TABLE t DROP COLUMN a; ALTER TABLE t ADD COLUMN c INTEGER"));
+
+    assertThatThrownBy(() -> statement.execute(List.of()))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void checksTheReadsOfTheFirstStatementOfASerializableBatch() {
+    queryRows(session, "SET default_transaction_isolation = 'serializable'");
+    SqlSession.Statement statement = session.prepareStatement("TABLE u", List.of());
+    session.beginBatch();
+    SqlFixture.executeStatement(statement, List.of());
+    queryRows(session, "INSERT INTO t VALUES (1)");
+    fixture.queryRows("ALTER TABLE u ADD COLUMN c INTEGER");
+
+    assertThatThrownBy(session::commitBatch)
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SERIALIZATION_FAILURE);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT 1 | ALTER TABLE t DROP COLUMN b; GRANT SELECT ON t TO ann | TABLE t
+          SELECT 1 | GRANT SELECT ON v TO ann | TABLE v
+          GRANT SELECT ON v TO ann | CREATE OR REPLACE VIEW v AS SELECT 1 AS n WHERE false | TABLE v
+          """)
+  void showsARestrictedUserNothingThatWasRemovedAfterItsSnapshot(
+      String setupSql, String concurrentSql, String query) {
+    fixture.queryRows(setupSql);
+    SqlSession ann = fixture.service.openSession("ann", Map.of());
+    executeScript(ann, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    executeScript(fixture.session, concurrentSql);
+
+    assertThat(queryRows(ann, "SELECT * FROM system.columns WHERE table_name = 't'")).isEmpty();
+    assertErrorCode(ann, query, ErrorCode.SERIALIZATION_FAILURE);
+    executeScript(ann, "ROLLBACK; " + query);
+  }
+
+  @Test
+  void reportsTheCommitOfAFailedBlockAsARollback() {
+    queryRows(session, "BEGIN");
+    session.recordFailure();
+
+    assertThat(session.prepareStatement("COMMIT", List.of()).execute(List.of()).command())
+        .isEqualTo("ROLLBACK");
+  }
+
+  private static void executeScript(SqlSession target, String script) {
+    target.splitStatements(script).forEach(sql -> queryRows(target, sql));
+  }
+}
