@@ -101,6 +101,11 @@ final class Portal implements AutoCloseable {
       writer.writeMessage('I');
       return;
     }
+    if (isClosed && getColumns().isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the portal cannot be run again: its statement has completed");
+    }
     String command = startQuery().command();
     if (copyEncoder != null) {
       copyEncoder.writeStart(writer);

@@ -149,7 +149,7 @@ final class PortalRegistry {
       case PortalCommand.FetchRows fetch ->
           fetch.discardsRows()
               ? new LocalStatement(List.of(), List.of(), _ -> moveCursor(fetch, statement))
-              : prepareFetch(fetch, statement);
+              : new FetchStatement(fetch, statement, this::getCursor);
       case null, default -> statement;
     };
   }
@@ -188,24 +188,6 @@ final class PortalRegistry {
             portal,
             declare.isHoldable() ? Lifetime.SESSION_IF_COMMITTED : Lifetime.TRANSACTION,
             savepointDepth));
-  }
-
-  /** Executing {@code statement} only authorizes the user. */
-  private SqlSession.Statement prepareFetch(
-      PortalCommand.FetchRows fetch, SqlSession.Statement statement) {
-    List<SqlSession.ResultColumn> columns = getCursor(fetch.name()).getColumns();
-    return new LocalStatement(
-        List.of(),
-        columns,
-        _ -> {
-          statement.execute(List.of()).rows().close();
-          Portal portal = getCursor(fetch.name());
-          if (!portal.getColumns().equals(columns)) {
-            throw new LogLakeException(
-                ErrorCode.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
-          }
-          return new SqlSession.Result("FETCH", portal.fetchRows(fetch.rowCount()));
-        });
   }
 
   private SqlSession.Result moveCursor(

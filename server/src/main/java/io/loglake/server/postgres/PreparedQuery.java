@@ -37,6 +37,13 @@ record PreparedQuery(
         + BYTES_PER_FIELD * (parameterOids.size() + getColumns().size());
   }
 
+  /** Returns the query for a Bind or Describe message. A FETCH has its current cursor's columns. */
+  PreparedQuery resolveCursor() {
+    return statement instanceof FetchStatement fetch
+        ? new PreparedQuery(fetch.describeAgain(), parameterOids, textBytes, planningBytes)
+        : this;
+  }
+
   /** Returns the columns of the DataRow messages, which COPY and DECLARE do not send. */
   List<SqlSession.ResultColumn> getColumns() {
     return statement == null || statement.getPortalCommand() != null

@@ -224,7 +224,8 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
               }
             });
     session.takeNotices().forEach(writer::writeNotice);
-    writer.writeMessage('Z', output -> output.writeByte(isInTransaction ? 'T' : 'I'));
+    char status = !isInTransaction ? 'I' : session.hasFailedTransaction() ? 'E' : 'T';
+    writer.writeMessage('Z', output -> output.writeByte(status));
     isIdle = true;
     mayHaveUnreportedCommit = false;
     writer.flushWithBackpressure();
@@ -391,7 +392,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
 
   private void bindPortal(FrontendMessage message, long parameterBytes) {
     String portalName = message.readString();
-    PreparedQuery query = getPreparedQuery(message.readString());
+    PreparedQuery query = getPreparedQuery(message.readString()).resolveCursor();
     long planningBytes = query.planningBytes() + parameterBytes;
     if (portalName.isEmpty()) {
       portals.closePortal("");
@@ -441,7 +442,21 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
             planningBytes,
             session.getTimeZone(),
             this::scheduleRelease));
+    if (query.statement() instanceof SqlSession.Statement statement && statement.isQuery()) {
+      startPortal(portalName);
+    }
     writer.writeMessage('2');
+  }
+
+  /** As in PostgreSQL, a query reads the snapshot of its Bind message, whenever it is fetched. */
+  private void startPortal(String name) {
+    session.beginBatch();
+    try {
+      portals.getPortal(name).startQuery();
+    } catch (RuntimeException failure) {
+      portals.closePortal(name);
+      throw failure;
+    }
   }
 
   /**
@@ -471,7 +486,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
       portals.getPortal(message.readString()).getEncoder().writeDescription(writer);
       return;
     }
-    PreparedQuery query = getPreparedQuery(message.readString());
+    PreparedQuery query = getPreparedQuery(message.readString()).resolveCursor();
     writer.writeMessage(
         't',
         output -> {
