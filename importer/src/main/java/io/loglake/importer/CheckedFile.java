@@ -11,7 +11,9 @@ import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.ingest.json.RecordConverter;
 import java.util.BitSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** A text file whose records were counted and checked with the writers' own converter. */
 final class CheckedFile implements ImportFile {
@@ -20,6 +22,7 @@ final class CheckedFile implements ImportFile {
   private final InputFile input;
   private final BitSet rejectedIndexes = new BitSet();
   private final RecordPrefixHasher prefixHasher = new RecordPrefixHasher();
+  private @Nullable String digest;
   private int recordCount;
   private long lineNumberHash;
 
@@ -29,7 +32,7 @@ final class CheckedFile implements ImportFile {
 
   static CheckedFile checkFile(InputFile input, TableDefinition table, ImportReporter reporter) {
     CheckedFile file = new CheckedFile(input);
-    RecordConverter converter = new RecordConverter(table);
+    RecordConverter converter = input.findLayout(table).createConverter(table);
     Hasher hasher = LINE_NUMBER_HASH.newHasher();
     input.readRecords(
         table,
@@ -61,16 +64,25 @@ final class CheckedFile implements ImportFile {
 
   @Override
   public void loadRecords(TableDefinition table, Sink sink) {
+    RecordLayout layout = input.findLayout(table);
     AtomicInteger nextIndex = new AtomicInteger();
     input.readRecords(
         table,
         (record, _) -> {
           ImportPart part = sink.openPart();
           if (sink.acceptRecord(nextIndex.getAndIncrement())) {
-            part.addRecord(record);
+            part.addRecord(record, layout);
           }
         },
         _ -> {});
+  }
+
+  @Override
+  public String getDigest() {
+    if (digest == null) {
+      digest = input.digestPrefixes(new TreeSet<>()).getLast().digest();
+    }
+    return digest;
   }
 
   @Override

@@ -7,7 +7,9 @@ import io.loglake.core.table.ColumnNames;
 import io.loglake.core.type.TypeKind;
 import io.loglake.ingest.json.ColumnMatcher;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -19,9 +21,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lineNumber 0 for the names of {@code --columns}
  * @param columns the column of each cell, or null for an unknown name
+ * @param pathIndexes for each column that no cell names, the cell at the start of its PATH
  */
 record CsvHeader(
-    long lineNumber, char separator, List<String> names, List<@Nullable Column> columns) {
+    long lineNumber,
+    char separator,
+    List<String> names,
+    List<@Nullable Column> columns,
+    Map<Column, Integer> pathIndexes) {
   /** The byte order mark or the padding of a concatenated file hides the quotes of a name. */
   private static final CharMatcher NAME_DELIMITERS = CharMatcher.anyOf("\uFEFF \"");
 
@@ -30,7 +37,18 @@ record CsvHeader(
     List<String> names = cells.stream().map(NAME_DELIMITERS::trimFrom).toList();
     List<@Nullable Column> columns = new ArrayList<>();
     names.forEach(name -> columns.add(matcher.findColumn(name)));
-    return new CsvHeader(lineNumber, separator, names, columns);
+    Map<Column, Integer> pathIndexes = new LinkedHashMap<>();
+    for (int index = 0; index < names.size(); index++) {
+      for (Column column : matcher.listPathColumns(names.get(index))) {
+        if (!columns.contains(column)) {
+          pathIndexes.put(column, index);
+        }
+      }
+    }
+    pathIndexes.forEach(
+        (column, index) ->
+            columns.set(index, Objects.requireNonNullElse(columns.get(index), column)));
+    return new CsvHeader(lineNumber, separator, names, columns, pathIndexes);
   }
 
   long countKnownColumns() {

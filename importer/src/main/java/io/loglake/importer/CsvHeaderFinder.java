@@ -253,7 +253,13 @@ final class CsvHeaderFinder {
 
   /** Returns whether {@code header} both lacks a column and has an unknown name. */
   private boolean isPartial(CsvHeader header) {
-    return header.countKnownColumns() < columns.size() && !header.listUnknownNames().isEmpty();
+    return !header.listUnknownNames().isEmpty()
+        && columns.stream()
+            .anyMatch(
+                column ->
+                    !header.columns().contains(column)
+                        && !header.pathIndexes().containsKey(column)
+                        && !encoder.hasDefaultValue(column));
   }
 
   private void skipTitle(CsvHeader header, List<String> lines) {
@@ -299,7 +305,11 @@ final class CsvHeaderFinder {
     }
     for (Column column : columns) {
       int count = Collections.frequency(header.columns(), column);
-      if (count > 1 || (count == 0 && !column.nullable())) {
+      if (count > 1
+          || (count == 0
+              && !column.nullable()
+              && !header.pathIndexes().containsKey(column)
+              && !encoder.hasDefaultValue(column))) {
         throw file.createError(
             header.describeSource()
                 + (count > 1

@@ -46,7 +46,7 @@ final class CsvReader {
     this.file = file;
     this.options = options;
     this.warningConsumer = warningConsumer;
-    encoder = new CsvRowEncoder(table, options.nullText());
+    encoder = new CsvRowEncoder(table, file.findLayout(table), options.nullText());
     headerFinder =
         new CsvHeaderFinder(file, table.schema(), options.separator(), encoder, warningConsumer);
   }
@@ -98,6 +98,7 @@ final class CsvReader {
     CsvHeader header = firstHeader;
     CellNormalizer normalizer = new CellNormalizer(file, options, warningConsumer);
     EscapeDetector escapeDetector = new EscapeDetector(file, options, header, isHeaderQuoted);
+    CsvShiftDetector shiftDetector = new CsvShiftDetector(file, options, encoder);
     long emptyRowCount = 0;
     long unnamedValueRowCount = 0;
     int previousCellCount = 0;
@@ -127,12 +128,14 @@ final class CsvReader {
         } else if (headerFinder.findNextHeader(header, cells, lineNumber)
             instanceof CsvHeader next) {
           concatenationChecker.addHeader(lineNumber);
+          shiftDetector.finishExport();
           header = next;
           previousCellCount = 0;
         } else {
           validateRow(header, cells, previousCellCount, lineNumber);
           previousCellCount = cells.size();
           concatenationChecker.addRow(cells, lineNumber);
+          shiftDetector.addRow(header, cells, lineNumber);
           escapeDetector.addRow(header, cells, lineNumber);
           unnamedValueRowCount += header.hasUnnamedValue(cells) ? 1 : 0;
           textConsumer.accept(header.joinOptionalCells(cells));
@@ -145,6 +148,7 @@ final class CsvReader {
         }
       }
     }
+    shiftDetector.finishExport();
     normalizer.validateColumns();
     escapeDetector.requireLiteralBackslashes();
     if (unnamedValueRowCount > 0) {

@@ -3,8 +3,10 @@ package io.loglake.importer;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.google.common.base.Suppliers;
 import io.loglake.core.Json;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.FieldPath;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.TypeKind;
 import io.loglake.ingest.json.RecordConverter;
@@ -12,14 +14,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes the cells of a CSV row as a JSON record. */
+/** Encodes the cells of a CSV row as a JSON record, with a field for each column. */
 final class CsvRowEncoder {
   private static final Map<String, String> BOOLEANS =
       Map.of(
@@ -27,11 +30,24 @@ final class CsvRowEncoder {
           "false", "0", "false");
 
   private final String nullText;
+  private final RecordLayout layout;
   private final RecordConverter converter;
+  private final Map<Column, Supplier<PathCellReader>> pathReaders = new HashMap<>();
 
-  CsvRowEncoder(TableDefinition table, String nullText) {
+  CsvRowEncoder(TableDefinition table, RecordLayout layout, String nullText) {
     this.nullText = nullText;
-    converter = new RecordConverter(table);
+    this.layout = layout;
+    converter = layout.createConverter(table);
+    for (Column column : table.schema().columns()) {
+      if (column.path() instanceof String path
+          && !FieldPath.parse(path).getNestedSteps().isEmpty()) {
+        pathReaders.put(column, Suppliers.memoize(() -> new PathCellReader(FieldPath.parse(path))));
+      }
+    }
+  }
+
+  boolean hasDefaultValue(Column column) {
+    return layout.defaultValues().containsKey(column);
   }
 
   /** {@code cellNormalizer} rewrites each cell that may be a number or a date. */
@@ -44,25 +60,17 @@ final class CsvRowEncoder {
       generator.writeStartObject();
       for (int index = 0; index < Math.min(cells.size(), header.columns().size()); index++) {
         Column column = header.columns().get(index);
-        if (column == null) {
-          continue;
+        if (column != null && !header.pathIndexes().containsKey(column)) {
+          writeCell(generator, column, cells.get(index), cellNormalizer);
         }
-        String cell = cells.get(index);
-        TypeKind kind = column.type().kind();
-        generator.writeFieldName(Objects.requireNonNullElse(column.path(), column.name()));
-        if (cell == null || (kind != TypeKind.VARCHAR && cell.strip().equals(nullText))) {
-          generator.writeNull();
-        } else if (kind == TypeKind.MAP && isJsonObject(cell)) {
-          generator.writeRawValue(cell);
-        } else {
-          generator.writeString(
-              switch (kind) {
-                case VARCHAR -> cell;
-                case MAP -> cell.strip();
-                case BOOLEAN ->
-                    BOOLEANS.getOrDefault(cell.strip().toLowerCase(Locale.ROOT), cell.strip());
-                default -> cellNormalizer.apply(column, cell.strip());
-              });
+      }
+      for (Map.Entry<Column, Integer> entry : header.pathIndexes().entrySet()) {
+        String cell = cells.get(entry.getValue());
+        if (!tryWritePathCell(generator, entry.getKey(), cell, cellNormalizer)) {
+          // The converter rejects the record at the damage, or else at the comma.
+          generator.writeFieldName(header.names().get(entry.getValue()));
+          generator.writeRawValue(cell + ",");
+          break;
         }
       }
       generator.writeEndObject();
@@ -70,6 +78,53 @@ final class CsvRowEncoder {
       throw new UncheckedIOException(exception);
     }
     return output.toByteArray();
+  }
+
+  private void writeCell(
+      JsonGenerator generator,
+      Column column,
+      @Nullable String cell,
+      BiFunction<Column, String, String> cellNormalizer)
+      throws IOException {
+    TypeKind kind = column.type().kind();
+    generator.writeFieldName(column.name());
+    if (cell == null || (kind != TypeKind.VARCHAR && cell.strip().equals(nullText))) {
+      generator.writeNull();
+    } else if (kind == TypeKind.MAP && isJsonObject(cell)) {
+      generator.writeRawValue(cell);
+    } else {
+      generator.writeString(
+          switch (kind) {
+            case VARCHAR -> cell;
+            case MAP -> cell.strip();
+            case BOOLEAN ->
+                BOOLEANS.getOrDefault(cell.strip().toLowerCase(Locale.ROOT), cell.strip());
+            default -> cellNormalizer.apply(column, cell.strip());
+          });
+    }
+  }
+
+  /** Returns false if the PATH of {@code column} leads into a cell with invalid JSON. */
+  private boolean tryWritePathCell(
+      JsonGenerator generator,
+      Column column,
+      @Nullable String cell,
+      BiFunction<Column, String, String> cellNormalizer)
+      throws IOException {
+    if (!(pathReaders.get(column) instanceof Supplier<PathCellReader> reader)) {
+      writeCell(generator, column, cell, cellNormalizer);
+      return true;
+    }
+    PathCellReader.Result result = reader.get().readCell(cell);
+    if (result.text() instanceof String text) {
+      generator.writeFieldName(column.name());
+      if (column.type().kind() == TypeKind.MAP && isJsonObject(text)) {
+        generator.writeRawValue(text);
+      } else {
+        generator.writeString(text);
+      }
+    }
+    return result.isValid();
   }
 
   /** Returns whether {@code cells} would become a row of the table. */

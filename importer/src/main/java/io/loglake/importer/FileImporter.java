@@ -21,8 +21,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.ConcurrentModificationException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 
@@ -97,7 +99,8 @@ public final class FileImporter {
                 new InputFile(
                     file.toString(),
                     makeRereadable(file, temporaryFiles),
-                    options.withFormat(ImportOptions.Format.PARQUET)));
+                    options.withFormat(ImportOptions.Format.PARQUET),
+                    path));
           }
         } else {
           inputs.add(new InputFile(path.toString(), makeRereadable(path, temporaryFiles), options));
@@ -197,11 +200,17 @@ public final class FileImporter {
       Duration partDuration,
       SavedRowCounter savedRows) {
     ListMultimap<String, ImportFile> filesByKey = LinkedListMultimap.create();
+    Map<String, InputFile> inputsByLastKey = new HashMap<>();
+    FileIdentities identities = new FileIdentities(history.getTable().getDefinition(), files);
     long remainingCount = 0;
     for (ImportFile file : files) {
-      List<ImportHistory.Entry> entries = registerFile(file, history);
+      List<ImportHistory.Entry> entries = registerFile(file, history, identities);
+      if (file.getRecordCount() > 0 && !entries.isEmpty()) {
+        requireSameFile(
+            file.getInput(),
+            inputsByLastKey.computeIfAbsent(entries.getLast().key(), _ -> file.getInput()));
+      }
       for (ImportHistory.Entry entry : entries) {
-
         if (filesByKey.containsKey(entry.key())) {
           reporter.reportOnce(
               "%s: repeats the content of %s, which is loaded once"
@@ -233,7 +242,7 @@ public final class FileImporter {
         List<ImportFile> copies = filesByKey.get(key);
         ImportHistory.Entry entry =
             copies.getFirst() instanceof ParquetImportFile file
-                ? history.readParquetEntry(file)
+                ? history.readParquetEntry(file, identities)
                 : history.readEntry(key);
         rejectedCount += (long) copies.size() * attempt.loadRecords(copies.getFirst(), entry);
       }
@@ -245,12 +254,22 @@ public final class FileImporter {
     return new Result(savedCount, rejectedCount, rowCount - savedCount);
   }
 
+  /** Two arguments with equal content may be copies, or parts of one export. */
+  private static void requireSameFile(InputFile input, InputFile equalInput) {
+    if (!input.getRealPath().equals(equalInput.getRealPath())) {
+      throw input.createError(
+          "it has the same content as %s; omit it if it is a copy; else import it with an --import-id of its own, or pass the directory of both Parquet files"
+              .formatted(equalInput.getName()));
+    }
+  }
+
   /** Returns the states that cover the records of {@code file}. */
-  private List<ImportHistory.Entry> registerFile(ImportFile file, ImportHistory history) {
+  private List<ImportHistory.Entry> registerFile(
+      ImportFile file, ImportHistory history, FileIdentities identities) {
     return switch (file) {
-      case ParquetImportFile parquet -> List.of(history.readParquetEntry(parquet));
+      case ParquetImportFile parquet -> List.of(history.readParquetEntry(parquet, identities));
       case CheckedFile text -> {
-        List<ImportHistory.Entry> entries = history.registerFile(text, reporter);
+        List<ImportHistory.Entry> entries = history.registerFile(text, identities, reporter);
         entries.forEach(entry -> migration.migrateState(history.getTable(), text, entry));
         yield entries;
       }

@@ -8,6 +8,9 @@ sealed interface ImportFile permits CheckedFile, ParquetImportFile {
 
   int getRecordCount();
 
+  /** Returns the SHA-256 digest of the bytes, after decompression of a text file. */
+  String getDigest();
+
   boolean isRejected(int recordIndex);
 
   /** Offers the records to {@code sink} in order. */

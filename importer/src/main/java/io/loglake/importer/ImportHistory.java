@@ -1,36 +1,55 @@
 package io.loglake.importer;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.importer.FileIdentities.Origin;
+import io.loglake.importer.FileIdentities.Relation;
+import io.loglake.importer.parquet.HivePartitions;
+import io.loglake.importer.parquet.InvalidParquetException;
 import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.VersionedProperty;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.ConcurrentModificationException;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link ImportState} of every file content that was imported into a table since its last
- * TRUNCATE, by its digest.
+ * TRUNCATE, by its digest and its directories.
  */
 final class ImportHistory {
   static final String NEW_ID_HINT = "to load the whole file again, pass a new --import-id";
 
   /** CRLF in UTF-16. */
   private static final int MAX_LINE_BREAK_BYTES = 4;
+
+  /** Bounds the keys that are tried for a Parquet file that an earlier version may have loaded. */
+  private static final int MAX_OPTIONAL_DIRECTORIES = 8;
 
   private final Catalog catalog;
   private final String incarnationId;
@@ -40,7 +59,8 @@ final class ImportHistory {
   private final String importPrefix;
   private final String keyPrefix;
   private final NavigableMap<Long, List<Entry>> entriesByByteCount = new TreeMap<>();
-  private final Set<String> knownKeys = new HashSet<>();
+  private final Map<String, Entry> knownEntries = new HashMap<>();
+  private final ListMultimap<String, Origin> originsByDigest = ArrayListMultimap.create();
   private final VersionedProperty<Registration> lastRegistration;
   private long registrationVersion;
 
@@ -108,16 +128,28 @@ final class ImportHistory {
    * prefixes, if lines were appended since, and its own, which is created if missing. Records that
    * a longer file has saved need no state.
    */
-  List<Entry> registerFile(CheckedFile file, ImportReporter reporter) {
+  List<Entry> registerFile(CheckedFile file, FileIdentities identities, ImportReporter reporter) {
     InputFile input = file.getInput();
     List<InputFile.Prefix> prefixes = input.digestPrefixes(entriesByByteCount.navigableKeySet());
     input.requireUnchanged();
     List<Entry> entries = new ArrayList<>();
     ImportState.Content longestContent = null;
+    Entry ownEntry =
+        knownEntries.get(formatTextKey(prefixes.getLast().digest(), input.getDirectoryValues()));
+    boolean mayHavePrefixes = ownEntry == null || ownEntry.state().content().startIndex() > 0;
     for (InputFile.Prefix prefix : prefixes) {
-      String key = keyPrefix + prefix.digest();
       boolean isWholeFile = prefix.equals(prefixes.getLast());
-      if (!knownKeys.contains(key)) {
+      String key = formatTextKey(prefix.digest(), input.getDirectoryValues());
+      // The state of the whole file has settled which of its prefixes are other partitions.
+      if (!knownEntries.containsKey(key) && (isWholeFile || mayHavePrefixes)) {
+        key =
+            identities
+                .selectOrigin(
+                    file, prefix.digest(), isWholeFile, originsByDigest.get(prefix.digest()))
+                .map(origin -> formatTextKey(prefix.digest(), origin.keyValues()))
+                .orElse(key);
+      }
+      if (!knownEntries.containsKey(key)) {
         int startIndex = longestContent == null ? 0 : longestContent.recordCount();
         if (!isWholeFile || startIndex == file.getRecordCount()) {
           continue;
@@ -134,8 +166,10 @@ final class ImportHistory {
                     file.getRecordCount(),
                     file.hashLineNumbers(table, file.getRecordCount()),
                     prefixHashes,
-                    hasher.getFirstOutline()));
-        if (findLongerCopy(input, state.content(), prefixHashes, prefix.endsLine())
+                    hasher.getFirstOutline(),
+                    prefix.digest(),
+                    input.getDirectoryValues()));
+        if (findLongerCopy(input, identities, state.content(), prefixHashes, prefix.endsLine())
             instanceof String fileName) {
           reporter.reportOnce(
               "%s: already loaded, as the start of %s; %s"
@@ -143,7 +177,7 @@ final class ImportHistory {
           break;
         }
         if (!tryCreateState(key, state)) {
-          return registerFile(file, reporter);
+          return registerFile(file, identities, reporter);
         }
       }
       Entry entry = readEntry(key);
@@ -171,7 +205,7 @@ final class ImportHistory {
     while (!lastRegistration.compareAndSet(registrationVersion, new Registration(key, state))) {
       if (readNewStates().stream()
               .anyMatch(other -> other.content().mayShareFirstRecord(state.content()))
-          || knownKeys.contains(key)) {
+          || knownEntries.containsKey(key)) {
         return false;
       }
     }
@@ -194,8 +228,13 @@ final class ImportHistory {
         .getProperties(keyPrefix)
         .forEach(
             (key, property) -> {
-              if (knownKeys.add(key)) {
+              if (!knownEntries.containsKey(key)) {
                 Entry entry = new Entry(key, property);
+                knownEntries.put(key, entry);
+                originsByDigest.put(
+                    Objects.requireNonNullElse(
+                        entry.state().content().digest(), key.substring(keyPrefix.length())),
+                    describeOrigin(entry.state().content()));
                 entriesByByteCount
                     .computeIfAbsent(entry.state().content().byteCount(), _ -> new ArrayList<>())
                     .add(entry);
@@ -219,7 +258,11 @@ final class ImportHistory {
    * longer file starts with at least half of them, because its hashes do not cover the rest.
    */
   private @Nullable String findLongerCopy(
-      InputFile input, ImportState.Content content, List<Long> prefixHashes, boolean endsLine) {
+      InputFile input,
+      FileIdentities identities,
+      ImportState.Content content,
+      List<Long> prefixHashes,
+      boolean endsLine) {
     int recordCount = content.recordCount() - content.startIndex();
     String problem = null;
     for (Entry entry :
@@ -238,9 +281,14 @@ final class ImportHistory {
           || longer.content().startIndex() != content.startIndex()) {
         continue;
       }
+      Relation relation = identities.compareDirectories(describeOrigin(longer.content()), input);
+      if (relation == Relation.OTHER_PARTITION) {
+        continue;
+      }
       int equalCount =
           RecordPrefixHasher.countEqualRecords(prefixHashes, recordCount, longerHashes);
       if (equalCount == recordCount
+          && relation == Relation.SAME_FILE
           && longer.areAllRecordsSaved()
           && !KafkaImportMigration.isUnconfirmed(entry)) {
         return longer.content().fileName();
@@ -290,11 +338,73 @@ final class ImportHistory {
    * As {@link #readEntry(String)}. A Parquet file is no prefix of another, so it needs no
    * registration: its first commit creates its property.
    */
-  Entry readParquetEntry(ParquetImportFile file) {
-    String key = keyPrefix + file.getDigest();
+  Entry readParquetEntry(ParquetImportFile file, FileIdentities identities) {
+    SortedMap<String, String> ownValues = file.getInput().getDirectoryValues();
+    SortedMap<String, String> values =
+        knownEntries.containsKey(formatKey(file.getDigest(), ownValues, 0))
+            ? ownValues
+            : identities
+                .selectOrigin(file, file.getDigest(), true, listOrigins(file))
+                .map(Origin::keyValues)
+                .orElse(ownValues);
+    String key = formatKey(file.getDigest(), values, file.getCopyIndex());
     return findEntry(key)
         .orElseGet(
-            () -> new Entry(key, 0, null, ImportState.createInitial(file.describeContent())));
+            () -> new Entry(key, 0, null, ImportState.createInitial(file.describeContent(values))));
+  }
+
+  /**
+   * Earlier versions stored only the key, so it is tried with fewer directories. They also ignored
+   * the directories of a link's target.
+   */
+  private List<Origin> listOrigins(ParquetImportFile file) {
+    List<Origin> origins = new ArrayList<>(originsByDigest.get(file.getDigest()));
+    SortedMap<String, String> ownValues = file.getInput().getDirectoryValues();
+    SortedMap<String, String> linkValues =
+        HivePartitions.parseNames(Path.of(file.getInput().getName()).toAbsolutePath());
+    for (Set<String> omittedNames :
+        Sets.powerSet(
+            ImmutableSet.copyOf(Iterables.limit(ownValues.keySet(), MAX_OPTIONAL_DIRECTORIES)))) {
+      SortedMap<String, String> values = new TreeMap<>(ownValues);
+      values.keySet().removeAll(omittedNames);
+      if (knownEntries.get(formatKey(file.getDigest(), values, 0)) instanceof Entry entry
+          && entry.state().content().digest() == null) {
+        origins.add(
+            new Origin(
+                entry.state().content().fileName(), values, values, !values.equals(linkValues)));
+      }
+    }
+    return origins;
+  }
+
+  /**
+   * Of a text file, earlier versions stored the path as it was typed, and keyed the bytes alone.
+   */
+  private static Origin describeOrigin(ImportState.Content content) {
+    if (content.directoryValues() instanceof SortedMap<String, String> values) {
+      return new Origin(content.fileName(), values, values, true);
+    }
+    SortedMap<String, String> values = new TreeMap<>();
+    try {
+      values = HivePartitions.parseNames(Path.of(content.fileName()));
+    } catch (InvalidParquetException | InvalidPathException _) {
+      // Unknown directories match those of any file.
+    }
+    return new Origin(content.fileName(), new TreeMap<>(), values, false);
+  }
+
+  private String formatTextKey(String digest, SortedMap<String, String> directoryValues) {
+    return directoryValues.isEmpty() ? keyPrefix + digest : formatKey(digest, directoryValues, 0);
+  }
+
+  private String formatKey(
+      String digest, SortedMap<String, String> directoryValues, int copyIndex) {
+    Hasher hasher =
+        Hashing.sha256()
+            .newHasher()
+            .putBytes(HexFormat.of().parseHex(digest))
+            .putBytes(Json.encode(directoryValues));
+    return keyPrefix + (copyIndex == 0 ? hasher : hasher.putInt(copyIndex)).hash();
   }
 
   private static LogLakeException createDroppedTableError(TableDefinition table) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -38,11 +39,12 @@ final class ImportPart implements AutoCloseable {
 
   private final Catalog catalog;
   private final TableDefinition table;
-  private final RecordConverter converter;
   private final RowInsertion insertion;
   private final String commitId = UUID.randomUUID().toString();
   private final List<StateChange> stateChanges = new ArrayList<>();
   private final List<List<Object>> rejectedRows = new ArrayList<>();
+  private RecordLayout layout = new RecordLayout(false, Map.of());
+  private RecordConverter converter;
   private long rejectedBytes;
   private boolean hasRecords;
   private long startNanos;
@@ -55,7 +57,7 @@ final class ImportPart implements AutoCloseable {
       Catalog catalog, ObjectStore store, TableDefinition table, RowInsertion.Resources resources) {
     this.catalog = catalog;
     this.table = table;
-    converter = new RecordConverter(table);
+    converter = layout.createConverter(table);
     insertion =
         new RowInsertion(
             table.schema(),
@@ -107,8 +109,13 @@ final class ImportPart implements AutoCloseable {
   }
 
   /** Adds a JSON record, as a row or as a rejected record. */
-  void addRecord(byte[] record) {
+  void addRecord(byte[] record, RecordLayout recordLayout) {
     recordStart();
+    if (!layout.equals(recordLayout)) {
+      insertConvertedRecords();
+      layout = recordLayout;
+      converter = layout.createConverter(table);
+    }
     converter.addRecord(record, 0, Math.min(record.length, MAX_PAYLOAD_BYTES), 0, 0, arrivalMillis);
     if (converter.isFull()) {
       insertConvertedRecords();

@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the catalog keeps about the import of one file content into one table. */
@@ -16,6 +17,8 @@ record ImportState(Content content, Progress committed) {
    * @param prefixHashes {@link RecordPrefixHasher#getPrefixHashes} from {@code startIndex}; null if
    *     an earlier version stored the state, and for a Parquet file
    * @param firstOutline of the record at {@code startIndex}; null likewise
+   * @param digest {@link ImportFile#getDigest}; null if an earlier version stored the state
+   * @param directoryValues the {@code name=value} directories of the key; null likewise
    */
   record Content(
       String fileName,
@@ -24,7 +27,9 @@ record ImportState(Content content, Progress committed) {
       int recordCount,
       long lineNumberHash,
       @Nullable List<Long> prefixHashes,
-      @Nullable RecordOutline firstOutline) {
+      @Nullable RecordOutline firstOutline,
+      @Nullable String digest,
+      @Nullable SortedMap<String, String> directoryValues) {
     /** Returns whether the first records are equal, or one may be the start of the other. */
     boolean mayShareFirstRecord(Content other) {
       return mayEndInFirstRecordOf(other)

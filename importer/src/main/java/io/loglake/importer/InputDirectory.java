@@ -23,7 +23,10 @@ final class InputDirectory {
 
   private InputDirectory() {}
 
-  /** Returns the files in the order of their paths, without names that begin with _ or a period. */
+  /**
+   * Returns the files in the order of their paths, without names that begin with _ or a period,
+   * except {@code _name=value} directories.
+   */
   static List<Path> listFiles(Path root, ImportReporter reporter) throws IOException {
     List<Path> files = new ArrayList<>();
     Files.walkFileTree(
@@ -38,7 +41,7 @@ final class InputDirectory {
                   directory
                       + ": this log is not read, so deleted and replaced rows are loaded too");
             }
-            return !directory.equals(root) && isSkipped(directory)
+            return !directory.equals(root) && isSkipped(directory) && !isPartition(directory)
                 ? FileVisitResult.SKIP_SUBTREE
                 : FileVisitResult.CONTINUE;
           }
@@ -53,7 +56,7 @@ final class InputDirectory {
 
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException cause) {
-            if (!file.equals(root) && isSkipped(file)) {
+            if (!file.equals(root) && isSkipped(file) && !isPartition(file)) {
               return FileVisitResult.CONTINUE;
             }
             throw new LogLakeException(
@@ -66,6 +69,11 @@ final class InputDirectory {
     }
     Collections.sort(files);
     return files;
+  }
+
+  private static boolean isPartition(Path directory) {
+    String name = directory.getFileName().toString();
+    return name.startsWith("_") && name.contains("=");
   }
 
   private static boolean isSkipped(Path path) {

@@ -3,7 +3,10 @@ package io.loglake.importer;
 import com.fasterxml.jackson.core.JsonParseException;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.importer.parquet.HivePartitions;
+import io.loglake.importer.parquet.InvalidParquetException;
 import io.loglake.importer.parquet.ParquetFile;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
@@ -21,10 +24,12 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -62,16 +67,56 @@ final class InputFile {
   private final Path path;
   private final ImportOptions options;
   private final BasicFileAttributes initialAttributes;
+  private final SortedMap<String, String> directoryValues;
+  private final Path realPath;
+  private final Path argument;
 
   /** The first {@code byteCount} bytes after decompression, and their SHA-256 digest. */
   record Prefix(long byteCount, String digest, boolean endsLine) {}
 
   /** {@code name} is what the user typed; {@code path} can be read repeatedly. */
   InputFile(String name, Path path, ImportOptions options) throws IOException {
+    this(name, path, options, Path.of(name));
+  }
+
+  /** {@code argument} is the file or the directory that the command names. */
+  InputFile(String name, Path path, ImportOptions options, Path argument) throws IOException {
     initialAttributes = Files.readAttributes(path, BasicFileAttributes.class);
     this.name = name;
     this.path = path;
     this.options = options;
+    this.argument = argument;
+    realPath = path.toRealPath();
+    try {
+      directoryValues = HivePartitions.parseValues(Path.of(name));
+    } catch (InvalidParquetException exception) {
+      throw createError(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  /** Returns the values of the {@code name=value} directories by name. */
+  SortedMap<String, String> getDirectoryValues() {
+    return directoryValues;
+  }
+
+  Path getRealPath() {
+    return realPath;
+  }
+
+  Path getArgument() {
+    return argument;
+  }
+
+  /** Returns the layout of the results of {@link #readRecords}. */
+  RecordLayout findLayout(TableDefinition table) {
+    try {
+      Map<Column, String> defaultValues = new HashMap<>();
+      HivePartitions.matchColumns(table, directoryValues)
+          .forEach((column, directory) -> defaultValues.put(column, directory.formatJson(column)));
+      return new RecordLayout(getFormat(readStart()) != ImportOptions.Format.JSON, defaultValues);
+    } catch (IOException exception) {
+      throw createReadError(exception);
+    }
   }
 
   String getName() {

@@ -3,13 +3,11 @@ package io.loglake.importer;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.loglake.core.Futures;
-import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.OrderedTasks;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.vector.Batch;
 import io.loglake.importer.parquet.ColumnMapping;
-import io.loglake.importer.parquet.HivePartitions;
 import io.loglake.importer.parquet.InvalidParquetException;
 import io.loglake.importer.parquet.ParquetFile;
 import io.loglake.importer.parquet.ParquetRows;
@@ -19,7 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,13 +28,19 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
-/** A Parquet file to import. Its identity is its bytes and its {@code name=value} directories. */
+/**
+ * A Parquet file to import. Its identity is its bytes, its {@code name=value} directories and its
+ * {@code copyIndex}.
+ */
 final class ParquetImportFile implements ImportFile {
   private final InputFile input;
   private final BitSet rejectedIndexes = new BitSet();
   private int recordCount;
   private long byteCount;
   private String digest = "";
+
+  /** The number of earlier files of its directory argument with equal bytes and directories. */
+  private int copyIndex;
 
   private interface FileAction {
     void readFile(ParquetFile file, ColumnMapping mapping) throws IOException;
@@ -69,6 +75,15 @@ final class ParquetImportFile implements ImportFile {
               tasks.submitTask(
                   () -> file.checkRows(table, parallelism, permits, progressListener)));
       tasks.awaitResults();
+    }
+    Map<List<Object>, Map<Path, Integer>> indexesByContent = new HashMap<>();
+    for (ParquetImportFile file : files) {
+      Map<Path, Integer> indexes =
+          indexesByContent.computeIfAbsent(
+              List.of(file.input.getArgument(), file.input.getDirectoryValues(), file.digest),
+              _ -> new HashMap<>());
+      indexes.putIfAbsent(file.input.getRealPath(), indexes.size());
+      file.copyIndex = indexes.getOrDefault(file.input.getRealPath(), 0);
     }
     return files;
   }
@@ -138,23 +153,24 @@ final class ParquetImportFile implements ImportFile {
 
   private String computeDigest() {
     try {
-      return Hashing.sha256()
-          .newHasher()
-          .putBytes(MoreFiles.asByteSource(input.getPath()).hash(Hashing.sha256()).asBytes())
-          .putBytes(Json.encode(getPartitionValues()))
-          .hash()
-          .toString();
+      return MoreFiles.asByteSource(input.getPath()).hash(Hashing.sha256()).toString();
     } catch (IOException exception) {
       throw input.createError(exception.toString());
     }
   }
 
-  String getDigest() {
+  @Override
+  public String getDigest() {
     return digest;
   }
 
-  ImportState.Content describeContent() {
-    return new ImportState.Content(input.getName(), byteCount, 0, recordCount, 0, null, null);
+  int getCopyIndex() {
+    return copyIndex;
+  }
+
+  ImportState.Content describeContent(SortedMap<String, String> directoryValues) {
+    return new ImportState.Content(
+        input.getName(), byteCount, 0, recordCount, 0, null, null, digest, directoryValues);
   }
 
   @Override
@@ -221,13 +237,9 @@ final class ParquetImportFile implements ImportFile {
     }
   }
 
-  private SortedMap<String, String> getPartitionValues() throws IOException {
-    return HivePartitions.parseValues(Path.of(input.getName()));
-  }
-
   private void openFile(TableDefinition table, FileAction action) {
     try (ParquetFile file = ParquetFile.open(input.getPath())) {
-      action.readFile(file, new ColumnMapping(table, file, getPartitionValues()));
+      action.readFile(file, new ColumnMapping(table, file, input.getDirectoryValues()));
     } catch (IOException | InvalidParquetException exception) {
       throw createReadError(exception);
     }

@@ -42,7 +42,8 @@ final class SentRecordCheck {
   SentRecordCheck(TableSnapshot table, CheckedFile file, BitSet recordIndexes) {
     this.table = table;
     schema = table.getDefinition().schema();
-    RecordConverter converter = new RecordConverter(table.getDefinition());
+    RecordConverter converter =
+        file.getInput().findLayout(table.getDefinition()).createConverter(table.getDefinition());
     LongStream.Builder hashes = LongStream.builder();
     AtomicInteger nextIndex = new AtomicInteger();
     file.getInput()

@@ -49,7 +49,7 @@ final class TextReader {
     this.options = options;
     this.textConsumer = textConsumer;
     separator = Objects.requireNonNullElse(options.separator(), '\t');
-    encoder = new CsvRowEncoder(table, options.nullText());
+    encoder = new CsvRowEncoder(table, file.findLayout(table), options.nullText());
     headerFinder = new CsvHeaderFinder(file, table.schema(), separator, encoder, warningConsumer);
     normalizer = new CellNormalizer(file, options, warningConsumer);
   }

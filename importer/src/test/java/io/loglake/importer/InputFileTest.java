@@ -306,6 +306,24 @@ class InputFileTest {
         .isEqualTo("[[1, " + nested + ", null, null]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "order_id,amount,note\n2,1,299.00,\n3,12,000,\n",
+        "order_id,note,amount\n1,Main Street, 5,\n",
+        "order_id,note\n1,a\norder_id,amount,note\n2,1,299.00,\norder_id,note\n3,b\n"
+      })
+  void refusesRowsThatMayAllBeShiftedByAnUnquotedSeparator(String text) {
+    assertThatThrownBy(() -> readRows(text)).hasMessageContaining("may be one value");
+  }
+
+  @Test
+  void acceptsTrailingSeparatorsIfARowOrTheHeaderRulesOutAShift() throws IOException {
+    assertThat(readRows("order_id,amount,note\n2,1,299,\n3,1,x,\n"))
+        .isEqualTo("[[2, 299, 100, null], [3, x, 100, null]]");
+    assertThat(readRows("order_id,amount,note,\n2,1,299,\n")).isEqualTo("[[2, 299, 100, null]]");
+  }
+
   private static ImportOptions createHeaderlessOptions(ImportOptions.Quoting quoting) {
     return new ImportOptions(
         null,

@@ -61,6 +61,11 @@ public record Column(
     this(fieldId, name, type, nullable, false, null, List.of(), null, false);
   }
 
+  public Column withPath(@Nullable String newPath) {
+    return new Column(
+        fieldId, name, type, nullable, isSmallint, newPath, formerNames, aliases, isDropped);
+  }
+
   Column withFieldSource(@Nullable String newPath, List<String> newAliases) {
     return new Column(
         fieldId, name, type, nullable, isSmallint, newPath, formerNames, newAliases, isDropped);

@@ -18,8 +18,9 @@ import java.util.regex.Pattern;
 public record FieldPath(List<Step> steps) {
   private static final int MAX_STEP_COUNT = 32;
   private static final int MAX_LENGTH = 1000;
+  private static final String PLAIN_NAME = "[^.\\[\\]\"*\\s]+";
   private static final Pattern STEP =
-      Pattern.compile("\\.([^.\\[\\]\"*\\s]+)|\\.\"([^\"]*)\"|\\[(\\d{1,6})]");
+      Pattern.compile("\\.(" + PLAIN_NAME + ")|\\.\"([^\"]*)\"|\\[(\\d{1,6})]");
 
   /** One level of nesting. */
   public sealed interface Step {}
@@ -53,6 +54,29 @@ public record FieldPath(List<Step> steps) {
               .formatted(MAX_STEP_COUNT, MAX_LENGTH, Ascii.truncate(text, MAX_LENGTH, "...")));
     }
     return new FieldPath(List.copyOf(steps));
+  }
+
+  /** Returns the name of the top-level field. */
+  public String getFieldName() {
+    return ((Key) steps.getFirst()).name();
+  }
+
+  /** Returns the steps within the top-level field. */
+  public List<Step> getNestedSteps() {
+    return steps.subList(1, steps.size());
+  }
+
+  /** Returns the text of a path. {@code fieldName} needs no quotes. */
+  public static String formatPath(String fieldName, List<Step> nestedSteps) {
+    StringBuilder text = new StringBuilder("$." + fieldName);
+    for (Step step : nestedSteps) {
+      text.append(
+          switch (step) {
+            case Element(int index) -> "[" + index + "]";
+            case Key(String name) -> name.matches(PLAIN_NAME) ? "." + name : ".\"" + name + "\"";
+          });
+    }
+    return text.toString();
   }
 
   /** Returns {@code text} with its leading {@code $}. */

@@ -2,20 +2,18 @@ package io.loglake.importer.parquet;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.FieldPath;
 import io.loglake.core.table.TableDefinition;
-import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.ingest.json.ColumnMatcher;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** Which field of a file, or which directory name, fills each column of a table. Immutable. */
@@ -27,7 +25,7 @@ public final class ColumnMapping {
   private final Map<Column, ColumnVector> constants = new HashMap<>();
 
   /** A top-level field and the columns that it fills. */
-  record MappedField(ParquetField field, List<Column> columns) {}
+  record MappedField(ParquetField field, Map<Column, ColumnSource> sources) {}
 
   /** Throws if no row of {@code file} could become a row of {@code table}. */
   public ColumnMapping(
@@ -35,23 +33,20 @@ public final class ColumnMapping {
     this.table = table;
     List<Column> remaining = new ArrayList<>(listDeclaredColumns(table));
     List<String> fieldNames = Lists.transform(file.getFields(), ParquetField::getName);
-    matchNames(table, fieldNames, remaining)
-        .forEach(
-            (index, columns) -> fields.add(new MappedField(file.getFields().get(index), columns)));
+    matchFields(file.getFields());
+    fields.forEach(mapped -> remaining.removeAll(mapped.sources.keySet()));
     if (fields.isEmpty()) {
       throw new InvalidParquetException(
           "none of its columns matches a column of table %s: %s"
               .formatted(table.name(), Ascii.truncate(fieldNames.toString(), 200, "...")));
     }
-    fields.forEach(mapped -> ScalarType.checkSupported(mapped.field));
-    List<String> partitionNames = List.copyOf(partitionValues.keySet());
-    matchNames(table, partitionNames, remaining)
+    HivePartitions.matchColumns(table, partitionValues)
         .forEach(
-            (index, columns) ->
-                addPartitionValue(
-                    partitionNames.get(index),
-                    Objects.requireNonNull(partitionValues.get(partitionNames.get(index))),
-                    columns));
+            (column, directory) -> {
+              if (remaining.remove(column)) {
+                addPartitionValue(column, directory);
+              }
+            });
     for (Column column : remaining) {
       if (!column.nullable()) {
         throw new InvalidParquetException(
@@ -87,47 +82,52 @@ public final class ColumnMapping {
     return table.schema().columns().stream().filter(column -> !column.isHidden()).toList();
   }
 
-  /**
-   * Removes the columns that {@code names} fill from {@code remaining}, and returns them by the
-   * index of their name. As in a record, an exact name wins, and else the last one.
-   */
-  private static Map<Integer, List<Column>> matchNames(
-      TableDefinition table, List<String> names, List<Column> remaining) {
-    Map<Column, Integer> indexesByColumn =
-        ColumnMatcher.createForFields(table.schema().columns()).selectIndexes(names);
-    Map<String, Integer> indexesByName = new HashMap<>();
-    for (int index = 0; index < names.size(); index++) {
-      indexesByName.put(names.get(index), index);
-    }
-    Map<Integer, List<Column>> columnsByIndex = new TreeMap<>();
-    for (Column column : remaining) {
-      Integer index =
-          column.path() instanceof String path
-              ? indexesByName.getOrDefault(
-                  path,
-                  indexesByName.get(
-                      ((FieldPath.Key) FieldPath.parse(path).steps().getFirst()).name()))
-              : indexesByColumn.get(column);
-      if (index != null) {
-        columnsByIndex.computeIfAbsent(index, _ -> new ArrayList<>()).add(column);
+  /** A column with a PATH that the file lacks reads the field of its own name. */
+  private void matchFields(List<ParquetField> fileFields) {
+    List<String> names = Lists.transform(fileFields, ParquetField::getName);
+    List<Column> columns = table.schema().columns();
+    Map<Column, Integer> fieldIndexes = ColumnMatcher.createForFields(columns).selectIndexes(names);
+    Map<Column, Integer> nameIndexes = new ColumnMatcher(columns).selectIndexes(names);
+    Map<Integer, Map<Column, ColumnSource>> sourcesByIndex = new TreeMap<>();
+    for (Column column : listDeclaredColumns(table)) {
+      int index = fieldIndexes.getOrDefault(column, -1);
+      ColumnSource source = null;
+      if (column.path() instanceof String text) {
+        FieldPath path = FieldPath.parse(text);
+        int nameIndex = nameIndexes.getOrDefault(column, -1);
+        index = names.lastIndexOf(path.getFieldName());
+        if (index >= 0) {
+          source =
+              ColumnSource.resolveSteps(
+                  fileFields.get(index), path.getNestedSteps(), index == nameIndex);
+        }
+        if (source == null) {
+          // A struct at the start of the path is not the column's value, whatever its name.
+          boolean isParent = index >= 0 && index == nameIndex && !fileFields.get(index).isLeaf();
+          index = isParent ? -1 : nameIndex;
+        }
+      }
+      if (index >= 0) {
+        if (source == null) {
+          ScalarType.checkSupported(fileFields.get(index));
+          source = ColumnSource.WHOLE_FIELD;
+        }
+        sourcesByIndex.computeIfAbsent(index, _ -> new LinkedHashMap<>()).put(column, source);
       }
     }
-    columnsByIndex.values().forEach(remaining::removeAll);
-    return columnsByIndex;
+    sourcesByIndex.forEach(
+        (index, sources) -> fields.add(new MappedField(fileFields.get(index), sources)));
   }
 
-  private void addPartitionValue(String name, String value, List<Column> columns) {
-    // Older releases of DuckDB write NULL, which only a text column could take for a value.
-    boolean isNull =
-        value.equals(HivePartitions.NULL_VALUE)
-            || (value.equals("NULL") && columns.getFirst().type().kind() != TypeKind.VARCHAR);
+  private void addPartitionValue(Column column, HivePartitions.Directory directory) {
     JsonConversion.Result result =
-        new JsonConversion(table, name, columns)
-            .convertRows(1, (json, _) -> json.writeString(isNull ? null : value));
+        new JsonConversion(table, List.of(column), List.of(List.of()))
+            .convertRows(1, (json, _) -> json.writeRawValue(directory.formatJson(column)));
     if (!result.reasonsByRow().isEmpty()) {
       throw new InvalidParquetException(
-          "directory %s=%s: %s".formatted(name, value, result.reasonsByRow().get(0)));
+          "directory %s=%s: %s"
+              .formatted(directory.name(), directory.value(), result.reasonsByRow().get(0)));
     }
-    Streams.forEachPair(columns.stream(), result.vectors().stream(), constants::put);
+    constants.put(column, result.vectors().getFirst());
   }
 }

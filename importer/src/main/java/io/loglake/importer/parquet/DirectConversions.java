@@ -4,6 +4,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import java.nio.ByteBuffer;
@@ -61,8 +62,20 @@ final class DirectConversions {
                   && (!(values instanceof BytesVector text) || ValueCollector.isValidUtf8(text))
               ? values
               : null;
-      case TIME, FLOAT16, UUID, INTERVAL -> null;
+      case FLOAT16 -> kind == TypeKind.DOUBLE ? convertFloat16s(leaf) : null;
+      case TIME, UUID, INTERVAL -> null;
     };
+  }
+
+  private static ColumnVector convertFloat16s(LeafValues leaf) {
+    int size = leaf.values().size();
+    double[] values = new double[size];
+    boolean[] nulls = new boolean[size];
+    for (int slot = 0; slot < size; slot++) {
+      nulls[slot] = leaf.values().isNull(slot);
+      values[slot] = nulls[slot] ? 0 : leaf.getFloat16(slot);
+    }
+    return new DoubleVector(values, nulls, size);
   }
 
   private static @Nullable ColumnVector tryConvertExactNumbers(LeafValues leaf, DataType type) {

@@ -1,20 +1,14 @@
 package io.loglake.importer.parquet;
 
-import com.google.common.base.Suppliers;
-import com.google.common.collect.Streams;
 import io.loglake.core.table.Column;
-import io.loglake.core.table.FieldPath;
 import io.loglake.core.table.TableDefinition;
-import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one top-level field of a row group, and converts it to its columns. Not thread-safe. */
@@ -23,7 +17,7 @@ final class FieldReader {
   private final int rowGroupIndex;
   private final ParquetField field;
   private final List<Column> columns;
-  private final Supplier<JsonConversion> jsonConversion;
+  private final List<FieldConversion> conversions;
   private final List<LeafReader> readers = new ArrayList<>();
 
   /** The last rows that each leaf has decoded. */
@@ -43,10 +37,24 @@ final class FieldReader {
     this.file = file;
     this.rowGroupIndex = rowGroupIndex;
     field = mapped.field();
-    columns = mapped.columns();
-    jsonConversion =
-        Suppliers.memoize(
-            () -> new JsonConversion(table, mapped.field().getName(), mapped.columns()));
+    // The columns that read one JSON text share its parsing.
+    Map<Object, List<Column>> groups = new LinkedHashMap<>();
+    mapped
+        .sources()
+        .forEach(
+            (column, source) ->
+                groups
+                    .computeIfAbsent(
+                        source.textSteps().isEmpty() || source.acceptsPlainText()
+                            ? column
+                            : source.fieldSteps(),
+                        _ -> new ArrayList<>())
+                    .add(column));
+    conversions =
+        groups.values().stream()
+            .map(group -> new FieldConversion(table, group, mapped.sources()))
+            .toList();
+    columns = groups.values().stream().flatMap(List::stream).toList();
     decodedRows = new LeafValues[field.listLeaves().size()];
     takenRowCounts = new int[decodedRows.length];
   }
@@ -96,51 +104,14 @@ final class FieldReader {
     return new Rows(source, convertValues(source));
   }
 
-  /** A direct conversion takes precedence, because JSON keeps neither NaN nor outer whitespace. */
   private JsonConversion.Result convertValues(FieldValues source) {
-    Map<Column, ColumnVector> vectorsByColumn = new HashMap<>();
-    for (Column column : columns) {
-      if (!hasNestedPath(column)
-          && DirectConversions.tryConvert(source, column.type()) instanceof ColumnVector vector) {
-        vectorsByColumn.put(column, vector);
-      }
+    List<ColumnVector> vectors = new ArrayList<>();
+    Map<Integer, String> reasonsByRow = new HashMap<>();
+    for (FieldConversion conversion : conversions) {
+      JsonConversion.Result result = conversion.convertValues(source);
+      vectors.addAll(result.vectors());
+      result.reasonsByRow().forEach(reasonsByRow::putIfAbsent);
     }
-    if (vectorsByColumn.size() == columns.size()) {
-      List<ColumnVector> vectors = columns.stream().map(vectorsByColumn::get).toList();
-      return new JsonConversion.Result(vectors, findNullViolations(vectors.getFirst()));
-    }
-    boolean parsesText =
-        columns.stream()
-            .anyMatch(column -> hasNestedPath(column) || column.type().kind() == TypeKind.MAP);
-    JsonConversion.Result result =
-        jsonConversion
-            .get()
-            .convertRows(
-                source.getRowCount(), (json, row) -> source.writeRow(json, row, parsesText));
-    return new JsonConversion.Result(
-        Streams.zip(columns.stream(), result.vectors().stream(), vectorsByColumn::getOrDefault)
-            .toList(),
-        result.reasonsByRow());
-  }
-
-  /** Returns the reason for each row in which {@code values} violates a NOT NULL constraint. */
-  private Map<Integer, String> findNullViolations(ColumnVector values) {
-    if (columns.stream().allMatch(Column::nullable)
-        || IntStream.range(0, values.size()).noneMatch(values::isNull)) {
-      return Map.of();
-    }
-    JsonConversion.Result nullResult =
-        jsonConversion.get().convertRows(1, (json, _) -> json.writeNull());
-    String reason = Objects.requireNonNull(nullResult.reasonsByRow().get(0));
-    return IntStream.range(0, values.size())
-        .filter(values::isNull)
-        .boxed()
-        .collect(Collectors.toMap(row -> row, _ -> reason));
-  }
-
-  private boolean hasNestedPath(Column column) {
-    return column.path() instanceof String path
-        && !path.equals(field.getName())
-        && FieldPath.parse(path).steps().size() > 1;
+    return new JsonConversion.Result(vectors, reasonsByRow);
   }
 }

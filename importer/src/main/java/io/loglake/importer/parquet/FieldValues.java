@@ -5,9 +5,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 
-/**
- * Some rows of one top-level field. It assembles a row from the leaves as JSON. Not thread-safe.
- */
+/** Some rows of one field. It assembles a row from the leaves as JSON. Not thread-safe. */
 final class FieldValues {
   private final ParquetField field;
   private final List<LeafValues> leaves;

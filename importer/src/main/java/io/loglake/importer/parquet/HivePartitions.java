@@ -1,11 +1,21 @@
 package io.loglake.importer.parquet;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Utf8;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.FieldPath;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.type.TypeKind;
+import io.loglake.ingest.json.ColumnMatcher;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -16,11 +26,67 @@ import java.util.regex.Pattern;
  */
 public final class HivePartitions {
   /** The value that stands for NULL. */
-  static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
+  private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
 
   private static final Pattern ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})++");
 
+  /** A {@code name=value} directory. */
+  public record Directory(String name, String value) {
+    /** Returns the JSON value that fills {@code column}. */
+    public String formatJson(Column column) {
+      // Older releases of DuckDB write NULL, which only a text column could take for a value.
+      boolean isNull =
+          value.equals(NULL_VALUE)
+              || (value.equals("NULL") && column.type().kind() != TypeKind.VARCHAR);
+      return isNull ? "null" : new TextNode(value).toString();
+    }
+  }
+
   private HivePartitions() {}
+
+  /** Returns the directory of each column that has one, by a PATH of one step or else by name. */
+  public static Map<Column, Directory> matchColumns(
+      TableDefinition table, Map<String, String> valuesByName) {
+    Map<Column, Directory> directories = new HashMap<>();
+    if (valuesByName.isEmpty()) {
+      return directories;
+    }
+    List<String> names = List.copyOf(valuesByName.keySet());
+    List<Column> columns = table.schema().columns();
+    Map<Column, Integer> indexes = new ColumnMatcher(columns).selectIndexes(names);
+    indexes.putAll(ColumnMatcher.createForFields(columns).selectIndexes(names));
+    for (Column column : columns) {
+      if (!column.isHidden() && column.path() instanceof String text) {
+        FieldPath path = FieldPath.parse(text);
+        if (path.getNestedSteps().isEmpty() && names.contains(path.getFieldName())) {
+          indexes.put(column, names.indexOf(path.getFieldName()));
+        }
+      }
+    }
+    indexes.forEach(
+        (column, index) ->
+            directories.put(
+                column,
+                new Directory(
+                    names.get(index), Objects.requireNonNull(valuesByName.get(names.get(index))))));
+    return directories;
+  }
+
+  /** As {@link #parseValues}, but only from the text of {@code file}. */
+  public static SortedMap<String, String> parseNames(Path file) {
+    SortedMap<String, String> valuesByName = new TreeMap<>();
+    if (file.normalize().getParent() instanceof Path parent) {
+      parent.forEach(directory -> addValue(valuesByName, directory));
+    }
+    return valuesByName;
+  }
+
+  private static void addValue(Map<String, String> valuesByName, Path directoryName) {
+    String[] parts = directoryName.toString().split("=", 2);
+    if (parts.length == 2 && !parts[0].isEmpty()) {
+      valuesByName.put(removeEscapes(parts[0]), removeEscapes(parts[1]));
+    }
+  }
 
   /**
    * Returns the values by name. Of a repeated name, the innermost directory counts. A symbolic link
@@ -40,9 +106,8 @@ public final class HivePartitions {
       return collectValues(path.toRealPath(), true);
     }
     SortedMap<String, String> valuesByName = collectValues(parent, true);
-    String[] parts = path.getFileName().toString().split("=", 2);
-    if (isDirectory && parts.length == 2 && !parts[0].isEmpty()) {
-      valuesByName.put(removeEscapes(parts[0]), removeEscapes(parts[1]));
+    if (isDirectory) {
+      addValue(valuesByName, path.getFileName());
     }
     if (Files.isSymbolicLink(path)) {
       collectValues(parent.resolve(Files.readSymbolicLink(path)), isDirectory)

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerationException;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.google.common.collect.Streams;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.FieldPath;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
@@ -28,7 +30,8 @@ final class JsonConversion {
   private static final JsonFactory JSON_FACTORY =
       JsonFactory.builder().enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8).build();
 
-  private final String fieldName;
+  private static final String FIELD_NAME = "v";
+
   private final List<Column> columns;
   private final RecordConverter converter;
 
@@ -40,12 +43,19 @@ final class JsonConversion {
   /** A vector for each column, which is NULL in the rejected rows. */
   record Result(List<ColumnVector> vectors, Map<Integer, String> reasonsByRow) {}
 
-  JsonConversion(TableDefinition table, String fieldName, List<Column> columns) {
-    this.fieldName = fieldName;
+  /** {@code steps} has the location of each column within a value. */
+  JsonConversion(TableDefinition table, List<Column> columns, List<List<FieldPath.Step>> steps) {
     this.columns = columns;
     TableSchema schema =
         new TableSchema(
-            Stream.concat(columns.stream(), Column.HIDDEN_COLUMNS.stream()).toList(),
+            Stream.concat(
+                    Streams.zip(
+                        columns.stream(),
+                        steps.stream(),
+                        (column, columnSteps) ->
+                            column.withPath(FieldPath.formatPath(FIELD_NAME, columnSteps))),
+                    Column.HIDDEN_COLUMNS.stream())
+                .toList(),
             Column.SOURCE_OFFSET.fieldId(),
             Column.ARRIVAL_TIME.fieldId(),
             List.of());
@@ -74,7 +84,7 @@ final class JsonConversion {
     ValueWriter recordWriter =
         (json, row) -> {
           json.writeStartObject();
-          json.writeFieldName(fieldName);
+          json.writeFieldName(FIELD_NAME);
           valueWriter.writeRow(json, row);
           json.writeEndObject();
         };
@@ -118,6 +128,8 @@ final class JsonConversion {
   }
 
   private String addColumnName(String reason) {
-    return reason.startsWith("Column ") ? reason : "Column %s: %s".formatted(fieldName, reason);
+    return reason.startsWith("Column ")
+        ? reason
+        : "Column %s: %s".formatted(columns.getFirst().name(), reason);
   }
 }

@@ -49,6 +49,10 @@ record LeafValues(
     return ((LongVector) values).values()[slot];
   }
 
+  float getFloat16(int slot) {
+    return Float.float16ToFloat(getBytes(slot).order(ByteOrder.LITTLE_ENDIAN).getShort());
+  }
+
   /** Returns a view of the bytes of {@code slot}, from its position to its limit. */
   ByteBuffer getBytes(int slot) {
     return values instanceof DictionaryVector encoded

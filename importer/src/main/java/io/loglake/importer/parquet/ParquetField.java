@@ -1,5 +1,6 @@
 package io.loglake.importer.parquet;
 
+import io.loglake.core.table.FieldPath;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -109,6 +110,34 @@ record ParquetField(
             || repeated.getName().equals("array")
             || repeated.getName().equals(getName() + "_tuple");
     return isLegacy ? repeated : repeated.children.getFirst();
+  }
+
+  /** Returns the element of a list, the value of a map or the field of a struct at {@code step}. */
+  @Nullable ParquetField findChild(FieldPath.Step step) {
+    if (isRepeated() || isList()) {
+      return step instanceof FieldPath.Element
+          ? (isRepeated() ? this : getListElement()).removeRepetition()
+          : null;
+    }
+    if (!(step instanceof FieldPath.Key(String name))) {
+      return null;
+    }
+    return isMap()
+        ? children.getFirst().children.getLast()
+        : children.reversed().stream()
+            .filter(child -> child.getName().equals(name))
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Returns one element of a repeated field as a field of its own. */
+  private ParquetField removeRepetition() {
+    return new ParquetField(
+        element.deepCopy().setRepetition_type(FieldRepetitionType.OPTIONAL),
+        definitionLevel,
+        repetitionLevel,
+        firstLeafIndex,
+        children);
   }
 
   List<ParquetField> listLeaves() {

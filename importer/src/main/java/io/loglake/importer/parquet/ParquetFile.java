@@ -56,7 +56,8 @@ public final class ParquetFile implements Closeable {
       }
       rowGroupStarts[index + 1] = rowGroupStarts[index] + (int) group.getNum_rows();
     }
-    if (metadata.getNum_rows() != getRowCount()) {
+    // Some early writers left the total at 0.
+    if (metadata.getNum_rows() != 0 && metadata.getNum_rows() != getRowCount()) {
       throw new InvalidParquetException(
           "the footer is corrupt: it counts %d rows, and its row groups %d"
               .formatted(metadata.getNum_rows(), getRowCount()));

@@ -2,11 +2,8 @@ package io.loglake.importer.parquet;
 
 import com.fasterxml.jackson.core.JsonGenerationException;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
-import io.loglake.core.Json;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import java.io.IOException;
@@ -42,8 +39,8 @@ final class ScalarJson {
           case BOOLEAN, SIGNED, UNSIGNED, DECIMAL -> true;
           // NaN and the infinities are no JSON numbers.
           case FLOAT, DOUBLE, FLOAT16 -> Character.isDigit(text.charAt(text.length() - 1));
-          case JSON -> isObjectOrArray(text);
-          case TEXT -> parsesText && isObjectOrArray(text);
+          case JSON -> JsonText.isObjectOrArray(text);
+          case TEXT -> parsesText && JsonText.isObjectOrArray(text);
           case DATE, TIME, TIMESTAMP, INT96, UUID, INTERVAL -> false;
         };
     if (isJson) {
@@ -60,7 +57,7 @@ final class ScalarJson {
     return formatValue(leaf, slot);
   }
 
-  private static String formatValue(LeafValues leaf, int slot) throws IOException {
+  static String formatValue(LeafValues leaf, int slot) throws JsonGenerationException {
     return switch (leaf.type().kind()) {
       case BOOLEAN -> Boolean.toString(leaf.getLong(slot) != 0);
       case SIGNED -> Long.toString(leaf.getLong(slot));
@@ -73,10 +70,7 @@ final class ScalarJson {
           formatFloat(
               ((DoubleVector) leaf.values()).values()[slot],
               leaf.type().kind() == ScalarType.Kind.FLOAT);
-      case FLOAT16 ->
-          formatFloat(
-              Float.float16ToFloat(leaf.getBytes(slot).order(ByteOrder.LITTLE_ENDIAN).getShort()),
-              false);
+      case FLOAT16 -> formatFloat(leaf.getFloat16(slot), false);
       case UUID -> {
         ByteBuffer bytes = leaf.getBytes(slot);
         yield new UUID(bytes.getLong(), bytes.getLong()).toString();
@@ -99,15 +93,25 @@ final class ScalarJson {
         + DateTimeFormatter.ISO_LOCAL_TIME.format(time.atOffset(ZoneOffset.UTC)).substring(2);
   }
 
-  /** The shortest decimal of a large integer is another integer, so that is written exactly. */
+  /**
+   * Writes a whole number without a fraction, and exactly, because the shortest decimal of a large
+   * one is another integer. Only very small and very large numbers have an exponent.
+   */
   private static String formatFloat(double value, boolean isSinglePrecision) {
-    if (Math.abs(value) >= 1e7 && Math.abs(value) < 1e19 && value == Math.rint(value)) {
-      return new BigDecimal(value).toPlainString();
+    String text = isSinglePrecision ? Float.toString((float) value) : Double.toString(value);
+    if (value == 0) {
+      return text.replace(".0", "");
     }
-    return isSinglePrecision ? Float.toString((float) value) : Double.toString(value);
+    if (!(Math.abs(value) >= 1e-4 && Math.abs(value) < 1e19)) {
+      return text;
+    }
+    return (value == Math.rint(value)
+            ? new BigDecimal(value)
+            : new BigDecimal(text).stripTrailingZeros())
+        .toPlainString();
   }
 
-  private static BigDecimal readDecimal(LeafValues leaf, int slot) throws IOException {
+  private static BigDecimal readDecimal(LeafValues leaf, int slot) throws JsonGenerationException {
     if (leaf.values() instanceof LongVector) {
       return BigDecimal.valueOf(leaf.getLong(slot), leaf.type().scale());
     }
@@ -119,24 +123,14 @@ final class ScalarJson {
         new BigInteger(bytes.array(), bytes.position(), bytes.remaining()), leaf.type().scale());
   }
 
-  private static String decodeText(ByteBuffer bytes) throws IOException {
+  private static String decodeText(ByteBuffer bytes) throws JsonGenerationException {
     if (!Utf8.isWellFormed(bytes.array(), bytes.position(), bytes.remaining())) {
       throw createError("the value is not valid UTF-8");
     }
     return new String(bytes.array(), bytes.position(), bytes.remaining(), StandardCharsets.UTF_8);
   }
 
-  private static boolean isObjectOrArray(String text) {
-    try (JsonParser parser = Json.MAPPER.createParser(text)) {
-      return parser.nextToken() instanceof JsonToken first
-          && first.isStructStart()
-          && parser.skipChildren().nextToken() == null;
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  private static JsonGenerationException createError(String problem) {
+  static JsonGenerationException createError(String problem) {
     return new JsonGenerationException(problem, (JsonGenerator) null);
   }
 }

@@ -39,6 +39,12 @@ record ScalarType(Kind kind, int scale) {
 
   /** Throws if {@code field} or a descendant has values that no column can hold. */
   static void checkSupported(ParquetField field) {
+    checkAnnotation(field);
+    field.children().forEach(ScalarType::checkSupported);
+  }
+
+  /** As {@link #checkSupported}, without the descendants. */
+  static void checkAnnotation(ParquetField field) {
     LogicalType logical = field.element().getLogicalType();
     if (field.element().getConverted_type() == ConvertedType.BSON
         || (logical != null
@@ -50,7 +56,6 @@ record ScalarType(Kind kind, int scale) {
           "column %s: the types VARIANT, BSON, GEOMETRY and GEOGRAPHY are not supported; export it as JSON or text"
               .formatted(field.getName()));
     }
-    field.children().forEach(ScalarType::checkSupported);
   }
 
   static ScalarType of(SchemaElement element) {

@@ -1,7 +1,10 @@
 package io.loglake.ingest.json;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.ColumnNames;
+import io.loglake.core.table.FieldPath;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +19,7 @@ public final class ColumnMatcher {
   private final Map<String, Match> matchesByName = new HashMap<>();
   private final Map<String, Match> matchesByFoldedName = new HashMap<>();
   private final Map<String, Match> matchesByNormalizedName = new HashMap<>();
+  private final ListMultimap<String, Column> pathColumnsByFieldName = ArrayListMultimap.create();
 
   /** Of several fields for one column, the last one of the highest precedence fills it. */
   public enum Precedence {
@@ -33,6 +37,9 @@ public final class ColumnMatcher {
       if (!column.isHidden()) {
         matchesByName.put(column.name(), new Match(column, Precedence.NAME));
         addSpellings(column.name(), column);
+        if (column.path() instanceof String path) {
+          pathColumnsByFieldName.put(FieldPath.parse(path).getFieldName(), column);
+        }
       }
       for (String alias : ColumnNames.getAliases(column)) {
         matchesByName.putIfAbsent(alias, new Match(column, Precedence.ALIAS));
@@ -75,6 +82,11 @@ public final class ColumnMatcher {
       }
     }
     return indexes;
+  }
+
+  /** Returns the columns whose PATH starts at {@code name}. */
+  public List<Column> listPathColumns(String name) {
+    return pathColumnsByFieldName.get(name);
   }
 
   public @Nullable Column findColumn(String name) {

@@ -20,10 +20,7 @@ final class PathTree {
   @SuppressWarnings("ArrayRecordComponent") // Names are compared with the scanner's bytes.
   private record Child(byte[] name, PathTree tree) {}
 
-  /**
-   * Returns the trees of {@code columns} by the name of a top-level field. A field whose name is a
-   * whole path also fills that path's columns, which is how CSV cells reach them.
-   */
+  /** Returns the trees of {@code columns} by the name of a top-level field. */
   static Map<String, PathTree> buildTrees(List<ColumnBuffer> columns) {
     Map<String, PathTree> trees = new HashMap<>();
     for (ColumnBuffer column : columns) {
@@ -36,7 +33,6 @@ final class PathTree {
           tree = tree.addChild(step);
         }
         tree.addColumn(column);
-        trees.computeIfAbsent(path, _ -> new PathTree()).addColumn(column);
       }
     }
     return trees;

@@ -6,9 +6,12 @@ import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,7 @@ public final class RecordConverter {
   private final ColumnBuffer offsetColumn;
   private final ColumnBuffer arrivalColumn;
   private final List<List<@Nullable Object>> rejectedRows = new ArrayList<>();
+  private final Map<ColumnBuffer, byte[]> defaultValuesByBuffer = new HashMap<>();
   private final FieldOrder fieldOrder = new FieldOrder();
   private final List<FieldNames.Field> recordFields = new ArrayList<>();
   private final RecordGroup group;
@@ -64,14 +68,27 @@ public final class RecordConverter {
   }
 
   public RecordConverter(TableDefinition table) {
-    this(table.schema(), EpochUnit.getTableUnit(table), TableOptions.parse(table).roundsDecimals());
+    this(table, Map.of());
+  }
+
+  /** {@code defaultValues} has the JSON value of a column for the records that lack its field. */
+  public RecordConverter(TableDefinition table, Map<Column, String> defaultValues) {
+    this(
+        table.schema(),
+        EpochUnit.getTableUnit(table),
+        TableOptions.parse(table).roundsDecimals(),
+        defaultValues);
   }
 
   public RecordConverter(TableSchema schema, EpochUnit epochUnit) {
-    this(schema, epochUnit, false);
+    this(schema, epochUnit, false, Map.of());
   }
 
-  private RecordConverter(TableSchema schema, EpochUnit epochUnit, boolean roundsDecimals) {
+  private RecordConverter(
+      TableSchema schema,
+      EpochUnit epochUnit,
+      boolean roundsDecimals,
+      Map<Column, String> defaultValues) {
     rowCapacity =
         Math.clamp(MAX_BATCH_VALUES / schema.columns().size(), 1, ColumnBuffer.MAX_ROW_CAPACITY);
     columns =
@@ -96,6 +113,11 @@ public final class RecordConverter {
             .limit(MAX_LISTED_COLUMNS)
             .map(buffer -> buffer.column.name())
             .collect(Collectors.joining(", ", "No field matches a column, such as ", ""));
+    for (ColumnBuffer buffer : userColumns) {
+      if (defaultValues.get(buffer.column) instanceof String value) {
+        defaultValuesByBuffer.put(buffer, value.getBytes(StandardCharsets.UTF_8));
+      }
+    }
     group = new RecordGroup(epochUnit);
     valueReader = new ValueReader(scanner, epochUnit);
   }
@@ -118,7 +140,9 @@ public final class RecordConverter {
     if (!group.hasCapacity(length)) {
       convertGroup();
     }
+    // A group does not tell an absent field from null, which default values need.
     if (backoffCount == 0
+        && defaultValuesByBuffer.isEmpty()
         && bytes != null
         && length > 0
         && bytes[start] == '{'
@@ -236,6 +260,9 @@ public final class RecordConverter {
       }
       scanner.loadText(bytes, start, length);
       parseRecord(length);
+      if (!defaultValuesByBuffer.isEmpty()) {
+        defaultValuesByBuffer.forEach(this::readDefaultValue);
+      }
       checkValues();
       if (forcedRejectionReason != null) {
         throw new InvalidRecordException(forcedRejectionReason);
@@ -347,6 +374,13 @@ public final class RecordConverter {
     column.lastPrecedence = field.precedence;
     hasMatchedField = true;
     return valueReader.readValue(column, rowCount, bytes, position);
+  }
+
+  private void readDefaultValue(ColumnBuffer column, byte[] value) {
+    if (column.lastRecord != recordNumber && column.isNull[rowCount] && column.error == null) {
+      scanner.loadText(value, 0, value.length);
+      valueReader.readValue(column, rowCount, scanner.bytes, 0);
+    }
   }
 
   private void checkValues() {

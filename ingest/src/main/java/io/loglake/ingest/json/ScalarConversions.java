@@ -21,6 +21,7 @@ final class ScalarConversions {
   private static final int MAX_NUMBER_LENGTH = 1100;
 
   private static final int ISO_DATE_LENGTH = "YYYY-MM-DD".length();
+  private static final Pattern COMPACT_DATE = Pattern.compile("^([12]\\d{3})(\\d\\d)(\\d\\d)\\z");
   private static final Pattern OFFSET_SUFFIX = Pattern.compile("[+-][\\d:]+$");
 
   private ScalarConversions() {}
@@ -89,7 +90,11 @@ final class ScalarConversions {
     return value;
   }
 
-  private static long convertDate(String text) {
+  private static long convertDate(String source) {
+    String text =
+        source.length() == ISO_DATE_LENGTH
+            ? source
+            : COMPACT_DATE.matcher(source).replaceFirst("$1-$2-$3");
     // An offset must not move the date that was written.
     long millis = parseIsoMillis(text);
     if (text.length() != ISO_DATE_LENGTH || millis == IsoTimestamps.INVALID) {

@@ -100,7 +100,7 @@ class PathTreeTest {
                 List.of(new ColumnDefinition("number", DataType.BIGINT, false, false, "a.b")),
                 Map.of(),
                 records))
-        .containsExactly(List.of(2L), List.of(3L));
+        .containsExactly(List.of(2L));
   }
 
   @ParameterizedTest

@@ -1,0 +1,230 @@
+package io.loglake.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import io.loglake.catalog.Catalog.ColumnDefinition;
+import io.loglake.core.Json;
+import io.loglake.core.type.DataType;
+import io.loglake.importer.FileImporter.Result;
+import io.loglake.ingest.TableProperties;
+import io.loglake.writer.TestCluster;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The values and the identity of files with equal bytes in {@code name=value} directories. */
+class PartitionImportTest {
+  private static final AtomicInteger TABLE_SEQUENCE = new AtomicInteger();
+  private static TestCluster cluster;
+
+  private final String tableName = "partitioned_" + TABLE_SEQUENCE.incrementAndGet();
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = new TestCluster(Map.of());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTable() {
+    cluster.catalog.createTable(
+        tableName,
+        List.of(
+            new ColumnDefinition("id", DataType.BIGINT, false),
+            new ColumnDefinition("country", DataType.VARCHAR, true, false, "geo.country")),
+        Map.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x.csv", "x.json", "x.parquet"})
+  void loadsEachPartitionOnceWithItsValue(String name) throws Exception {
+    Path[] files = {writeFile("country=de/" + name), writeFile("country=jp/" + name)};
+
+    assertThat(importPaths(files[0])).isEqualTo(new Result(1, 0, 0));
+    assertThat(importPaths(files[1])).isEqualTo(new Result(1, 0, 0));
+    assertThat(importPaths(files)).isEqualTo(new Result(0, 0, 2));
+    assertThat(readRows()).containsExactly("[1, de]", "[1, jp]");
+  }
+
+  @Test
+  void prefersTheFieldOfARecordToItsDirectory() throws Exception {
+    Path parent = Files.createDirectories(directory.resolve("id=5/country=de"));
+    Path file =
+        Files.writeString(
+            parent.resolve("x.json"),
+            "{\"ID\":1}\n{\"geo\":{\"country\":\"jp\"}}\n{\"id\":null}\n{\"other\":1}\n");
+
+    assertThat(importPaths(file, Files.writeString(parent.resolve("x.csv"), "country\nfr\n")))
+        .isEqualTo(new Result(3, 2, 0));
+    assertThat(readRows()).containsExactly("[1, de]", "[5, fr]", "[5, jp]");
+  }
+
+  @Test
+  void loadsTheLinesAppendedToAPartitionAndNotToAnother() throws Exception {
+    Path first = writeFile("country=de/x.csv");
+    Path second = Files.writeString(writeFile("country=jp/x.csv"), "id\n1\n2\n");
+    assertThat(importPaths(first, second)).isEqualTo(new Result(3, 0, 0));
+    Files.writeString(first, "id\n1\n2\n3\n");
+
+    assertThat(importPaths(first)).isEqualTo(new Result(2, 0, 1));
+    assertThat(importPaths(writeFile("country=fr/x.csv"))).isEqualTo(new Result(1, 0, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x.csv", "x.parquet"})
+  void recognizesACopyBelowADirectoryWithoutAColumn(String name) throws Exception {
+    importPaths(writeFile("run=2/country=de/" + name), writeFile("country=jp/" + name));
+
+    assertThat(importPaths(writeFile("country=de/" + name), writeFile("run=2/country=jp/" + name)))
+        .isEqualTo(new Result(0, 0, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x.csv", "x.parquet"})
+  void tellsPartitionsWithoutAColumnFromCopiesOnlyWithinOneCommand(String name) throws Exception {
+    Path first = writeFile("day=1/" + name);
+    Path second = writeFile("day=2/" + name);
+    importPaths(first);
+
+    assertThatThrownBy(() -> importPaths(second)).hasMessageContaining("may be a copy");
+    assertThat(importPaths(second, first)).isEqualTo(new Result(1, 0, 1));
+    cluster.catalog.addColumn(tableName, new ColumnDefinition("day", DataType.BIGINT, true));
+    assertThat(importPaths(second)).isEqualTo(new Result(0, 0, 1));
+  }
+
+  @Test
+  void loadsTheEqualPartsOfADirectoryAndItsUnderscorePartitions() throws Exception {
+    Path part = writeFile("part-0.parquet");
+    writeFile("part-1.parquet");
+    writeFile("_day=1/part-0.parquet");
+    writeFile("_temporary/part-0.parquet");
+    Files.createSymbolicLink(directory.resolve("latest.parquet"), part);
+
+    assertThat(importPaths(directory)).isEqualTo(new Result(3, 0, 1));
+    assertThat(importPaths(directory)).isEqualTo(new Result(0, 0, 4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "parquet"})
+  void refusesTwoArgumentsWithEqualContent(String extension) throws Exception {
+    Path first = writeFile("a." + extension);
+    Path second = writeFile("b." + extension);
+
+    assertThatThrownBy(() -> importPaths(first, second))
+        .hasMessageContainingAll(second.toString(), "same content as " + first);
+    assertThat(importPaths(first, first)).isEqualTo(new Result(1, 0, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"country=de/x.csv", "x.csv"})
+  void recognizesATextFileThatAnEarlierVersionLoaded(String typedName) throws Exception {
+    Path file = writeFile("country=de/x.csv");
+    storeEarlierState(hashFile(file), typedName, Files.size(file), 2);
+
+    assertThat(importPaths(file)).isEqualTo(new Result(0, 0, 1));
+    assertThat(importPaths(Files.writeString(file, "id\n1\n2\n"))).isEqualTo(new Result(1, 0, 1));
+    assertThat(readRows()).containsExactly("[2, de]");
+  }
+
+  @Test
+  void loadsThePartitionThatAnEarlierVersionSkipped() throws Exception {
+    Path file = writeFile("country=de/x.csv");
+    storeEarlierState(hashFile(file), file.toString(), Files.size(file), 2);
+
+    assertThat(importPaths(writeFile("country=jp/x.csv"), file)).isEqualTo(new Result(1, 0, 1));
+    assertThat(readRows()).containsExactly("[1, jp]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recognizesAParquetFileThatAnEarlierVersionLoaded(boolean isLink) throws Exception {
+    Path file = writeFile("country=de/x.parquet");
+    Path argument = isLink ? Files.createSymbolicLink(directory.resolve("link"), file) : file;
+    storeEarlierState(
+        Hashing.sha256()
+            .newHasher()
+            .putBytes(hashFile(file).asBytes())
+            .putBytes(Json.encode(isLink ? Map.of() : Map.of("country", "de")))
+            .hash(),
+        argument.toString(),
+        Files.size(file),
+        0);
+
+    assertThat(importPaths(argument)).isEqualTo(new Result(0, 0, 1));
+    if (!isLink) {
+      assertThat(importPaths(writeFile("run=2/country=de/x.parquet")))
+          .isEqualTo(new Result(0, 0, 1));
+    }
+  }
+
+  /** Stores the state of a file of one record, without a digest or directories. */
+  private void storeEarlierState(HashCode key, String fileName, long byteCount, long lineNumber) {
+    cluster.catalog.changeDefinitions(
+        batch ->
+            batch.setProperty(
+                "%s/%016x/%s"
+                    .formatted(
+                        TableProperties.getImportPrefix(batch, batch.getTable(tableName).tableId()),
+                        Hashing.sha256().hashString("", StandardCharsets.UTF_8).asLong(),
+                        key),
+                """
+                {"formatVersion":1,"value":{
+                 "content":{"fileName":"%s","byteCount":%d,"startIndex":0,"recordCount":1,"lineNumberHash":%d},
+                 "committed":{"commitId":"1","nextIndex":1,"rejectedCount":0,"rejectedBitmap":""}}}
+                """
+                    .formatted(
+                        fileName, byteCount, Hashing.murmur3_128().hashLong(lineNumber).asLong())));
+  }
+
+  private static HashCode hashFile(Path file) throws Exception {
+    return Hashing.sha256().hashBytes(Files.readAllBytes(file));
+  }
+
+  /** Writes one record with the id 1. */
+  private Path writeFile(String name) throws Exception {
+    Path file = directory.resolve(name);
+    Files.createDirectories(file.getParent());
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute("COPY (SELECT 1 AS id) TO '%s'".formatted(file));
+    }
+    return file;
+  }
+
+  private Result importPaths(Path... paths) throws Exception {
+    return new FileImporter(cluster.catalog, cluster.store, cluster.topics, _ -> {})
+        .importFiles(tableName, List.of(paths), ImportOptions.DEFAULTS);
+  }
+
+  private Stream<String> readRows() {
+    return cluster
+        .readRows(
+            cluster.getFiles(tableName),
+            cluster.getTable(tableName).getDefinition().schema().columns().subList(0, 2))
+        .stream()
+        .map(Object::toString)
+        .sorted();
+  }
+}

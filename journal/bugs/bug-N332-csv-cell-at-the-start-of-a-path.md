@@ -1,0 +1,13 @@
+# N332: a CSV cell did not fill the PATH columns that read its name
+
+**Found by.** The developer, while comparing the formats for the generated test.
+
+**How it showed.** The header `amount` left `amount_exact PATH '$.amount'` NULL, and a cell of JSON under `geo` left `PATH '$.geo.country'` NULL. JSON and Parquet filled both.
+
+**Cause.** CSV matched a `PATH` column by its own name only.
+
+**Fix.** If no cell has the column's name, the cell with the first name of its path fills it.
+
+**Test.** `FieldMappingTest`, `ImportedValueTest`.
+
+**Cost.** A cell of JSON is parsed twice for each column that reads it.
