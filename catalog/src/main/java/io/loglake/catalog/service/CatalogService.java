@@ -107,6 +107,7 @@ public final class CatalogService implements AutoCloseable {
         new CommandBatcher(
             settings.get(CatalogSettings.COMMIT_INTERVAL),
             () -> stateMachine.getState().getNodes().size(),
+            REPLICATION_TIMEOUT,
             this::replicateRequests);
     var options =
         new RaftOptions(
@@ -327,13 +328,19 @@ public final class CatalogService implements AutoCloseable {
                 CatalogCodec.encode(
                     findLeadership(status.term())
                         .filter(_ -> status.isLeader())
-                        .map(
-                            leader ->
-                                new ReadReply(
-                                    status.term(),
-                                    publisher.createUpdate(position),
-                                    leader.getCatalogTimeMillis()))
+                        .map(leader -> createLeaderReply(leader, position))
                         .orElseGet(() -> new ReadReply(status.term(), null, 0))));
+  }
+
+  private ReadReply createLeaderReply(Leadership leader, Position position) {
+    if (batcher.hasOverdueStatement()) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "The catalog's log has neither committed nor discarded a statement that is past its deadline: nodeId="
+              + context.nodeId());
+    }
+    return new ReadReply(
+        leader.getTerm(), publisher.createUpdate(position), leader.getCatalogTimeMillis());
   }
 
   private CompletableFuture<byte[]> handleAwaitBackup(byte[] request) {
@@ -375,22 +382,23 @@ public final class CatalogService implements AutoCloseable {
             requestExecutor);
   }
 
-  private List<CommandResult> replicateRequests(List<Request> requests) {
+  private CompletableFuture<List<CommandResult>> replicateRequests(List<Request> requests) {
     return replicateEntry(getLeadership().getCatalogTimeMillis(), requests);
   }
 
-  private List<CommandResult> replicateEntry(long catalogTimeMillis, List<Request> requests) {
+  private CompletableFuture<List<CommandResult>> replicateEntry(
+      long catalogTimeMillis, List<Request> requests) {
     byte[] entry =
         CatalogCodec.encode(
             new CatalogStateMachine.Entry(context.clock().millis(), catalogTimeMillis, requests));
     long startNanos = System.nanoTime();
-    byte[] reply =
-        Futures.await(
-            member
-                .submitEntry(entry)
-                .orTimeout(REPLICATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
-    replicationTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-    return List.of(CatalogCodec.decode(reply, CommandResult[].class));
+    return member
+        .submitEntry(entry)
+        .thenApply(
+            reply -> {
+              replicationTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+              return List.of(CatalogCodec.decode(reply, CommandResult[].class));
+            });
   }
 
   /** A new leader serves only after it has recorded what the members know about the log. */
@@ -426,7 +434,12 @@ public final class CatalogService implements AutoCloseable {
                   catalogId, ObjectPaths.createRandomId(random), isTruncated, reason)));
     }
     if (requests.isEmpty()
-        || replicateEntry(stateMachine.getCatalogTimeMillis(), requests).getLast().isApplied()) {
+        || Futures.await(
+                replicateEntry(stateMachine.getCatalogTimeMillis(), requests)
+                    .orTimeout(REPLICATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
+            .getLast()
+            .isApplied()) {
+      batcher.startTerm();
       leadership =
           new Leadership(
               term.getAsLong(), context, stateMachine, objectStore, this::submitLeaderCommand);

@@ -5,13 +5,16 @@ import io.loglake.catalog.state.CatalogStateMachine.Request;
 import io.loglake.catalog.state.Command;
 import io.loglake.catalog.state.CommandResult;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -35,7 +38,12 @@ final class CommandBatcher {
 
   private final Duration commitInterval;
   private final IntSupplier nodeCount;
-  private final Function<List<Request>, List<CommandResult>> replicator;
+  private final Duration replicationTimeout;
+  private final Function<List<Request>, CompletableFuture<List<CommandResult>>> replicator;
+
+  /** For each entry that the log may still commit, whether each of its statements has expired. */
+  private final Queue<List<BooleanSupplier>> unresolvedEntries = new ConcurrentLinkedQueue<>();
+
   private final Deque<Pending> checkpoints = new ArrayDeque<>();
   private final Deque<Pending> otherCommands = new ArrayDeque<>();
   private long nextAppendNanos = System.nanoTime();
@@ -45,12 +53,20 @@ final class CommandBatcher {
       Request request,
       int sizeBytes,
       BooleanSupplier isExpired,
-      CompletableFuture<CommandResult> result) {}
+      CompletableFuture<CommandResult> result) {
+    boolean isStatement() {
+      return request.command() instanceof Command.CommitTransaction
+          || request.command() instanceof Command.ResetPositions;
+    }
+  }
 
+  /** The result of {@code replicator} completes once the entry is applied or the term has ended. */
   CommandBatcher(
       Duration commitInterval,
       IntSupplier nodeCount,
-      Function<List<Request>, List<CommandResult>> replicator) {
+      Duration replicationTimeout,
+      Function<List<Request>, CompletableFuture<List<CommandResult>>> replicator) {
+    this.replicationTimeout = replicationTimeout;
     this.commitInterval = commitInterval;
     this.nodeCount = nodeCount;
     this.replicator = replicator;
@@ -78,7 +94,14 @@ final class CommandBatcher {
   /** Waits for requests, replicates them and completes their results. One thread calls it. */
   void replicateNextBatch() {
     List<Pending> batch = new ArrayList<>();
-    for (Pending pending : takeBatch()) {
+    List<Pending> candidates = takeBatch();
+    // Before the deadlines are checked, so that no read falls between the check and the append.
+    List<BooleanSupplier> statementDeadlines =
+        candidates.stream().filter(Pending::isStatement).map(Pending::isExpired).toList();
+    if (!statementDeadlines.isEmpty()) {
+      unresolvedEntries.add(statementDeadlines);
+    }
+    for (Pending pending : candidates) {
       if (pending.isExpired().getAsBoolean()) {
         pending
             .result()
@@ -90,11 +113,13 @@ final class CommandBatcher {
         batch.add(pending);
       }
     }
-    if (batch.isEmpty()) {
-      return;
-    }
     try {
-      List<CommandResult> results = replicator.apply(batch.stream().map(Pending::request).toList());
+      List<CommandResult> results =
+          Futures.await(
+              startReplication(batch)
+                  .whenComplete((_, _) -> unresolvedEntries.remove(statementDeadlines))
+                  .copy()
+                  .orTimeout(replicationTimeout.toMillis(), TimeUnit.MILLISECONDS));
       for (int index = 0; index < batch.size(); index++) {
         batch.get(index).result().complete(results.get(index));
       }
@@ -104,6 +129,26 @@ final class CommandBatcher {
               ErrorCode.UNAVAILABLE, String.valueOf(exception.getMessage()), exception);
       batch.forEach(pending -> pending.result().completeExceptionally(failure));
     }
+  }
+
+  /**
+   * Returns whether the log may still commit a statement whose deadline has passed. Its client may
+   * have received an error, and must not be shown a state that the statement then changes.
+   */
+  boolean hasOverdueStatement() {
+    return unresolvedEntries.stream().flatMap(List::stream).anyMatch(BooleanSupplier::getAsBoolean);
+  }
+
+  /** A new leader has applied or discarded every entry of an earlier term. */
+  void startTerm() {
+    unresolvedEntries.clear();
+  }
+
+  private CompletableFuture<List<CommandResult>> startReplication(List<Pending> batch) {
+    return batch.isEmpty()
+        ? CompletableFuture.completedFuture(List.of())
+        : CompletableFuture.completedFuture(batch.stream().map(Pending::request).toList())
+            .thenCompose(replicator);
   }
 
   private synchronized List<Pending> takeBatch() {
