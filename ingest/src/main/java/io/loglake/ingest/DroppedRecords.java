@@ -34,8 +34,16 @@ public record DroppedRecords(
     boolean lacksEndOffsets) {
   /** A value of an earlier version has no fingerprints. */
   public DroppedRecords {
-    endPositions = Objects.requireNonNullElse(endPositions, Map.of());
-    startPositions = Objects.requireNonNullElse(startPositions, Map.of());
+    endPositions = removeReadSpans(Objects.requireNonNullElse(endPositions, Map.of()));
+    startPositions = removeReadSpans(Objects.requireNonNullElse(startPositions, Map.of()));
+  }
+
+  /**
+   * A span only checks a compacted log, and the most partitions would not fit a property with it.
+   */
+  private static Map<Integer, SourcePosition> removeReadSpans(
+      Map<Integer, SourcePosition> positions) {
+    return new HashMap<>(Maps.transformValues(positions, SourcePosition::withoutReadSpan));
   }
 
   /** The table ids are equal after a DROP TABLE that failed. An absent partition starts at 0. */

@@ -4,13 +4,18 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.TopicStart;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.ingest.fetch.BatchDecoder;
+import io.loglake.ingest.fetch.FetchResult;
+import io.loglake.ingest.fetch.LogReader;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the offsets at which a new table starts in an existing topic. */
@@ -19,6 +24,8 @@ final class StartOffsets {
 
   /** A client's clock may be ahead by this much. */
   private static final Duration MAX_START_DELAY = Duration.ofSeconds(5);
+
+  private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(1);
 
   private StartOffsets() {}
 
@@ -49,13 +56,11 @@ final class StartOffsets {
           case TopicStart.Earliest _, TopicStart.AtOffsets _ -> earliest;
           case TopicStart.Latest _ -> latest;
           case TopicStart.AtTime(Instant time) ->
-              listAllOffsets(
-                  topics, topic, OffsetSpec.forTimestamp(Math.max(0, time.toEpochMilli())));
+              findOffsetsAtTime(topics, topic, Math.max(0, time.toEpochMilli()), latest);
         };
     Map<Integer, Long> offsets = new HashMap<>();
     for (int partition = 0; partition < topic.partitionCount(); partition++) {
-      // Kafka answers -1 for a time after the last record.
-      offsets.put(partition, (found.get(partition) < 0 ? latest : found).get(partition));
+      offsets.put(partition, found.get(partition));
     }
     if (start instanceof TopicStart.AtOffsets(Map<Integer, Long> requested)) {
       requested.forEach(
@@ -81,6 +86,55 @@ final class StartOffsets {
           });
     }
     return new TopicStart.AtOffsets(offsets);
+  }
+
+  /**
+   * Kafka also finds transaction markers, which have the broker's time even among records with
+   * their producers' times. The search then continues in the log.
+   */
+  private static List<Long> findOffsetsAtTime(
+      SourceTopics topics, SourceTopics.Topic topic, long timeMillis, List<Long> endOffsets) {
+    List<Long> found = listAllOffsets(topics, topic, OffsetSpec.forTimestamp(timeMillis));
+    long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
+    List<Long> offsets = new ArrayList<>();
+    try (LogReader reader = topics.openReader(topic, OFFSET_TIMEOUT);
+        BatchDecoder decoder = new BatchDecoder()) {
+      for (int partition = 0; partition < found.size(); partition++) {
+        long endOffset = endOffsets.get(partition);
+        // Kafka answers -1 for a time after the last record.
+        long offset = found.get(partition) < 0 ? endOffset : found.get(partition);
+        List<Long> matches = new ArrayList<>();
+        while (offset < endOffset && matches.isEmpty()) {
+          if (System.nanoTime() - deadlineNanos >= 0) {
+            throw new LogLakeException(
+                ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                "The first record at kafka_start was not found among the transactions of topic %s within %d s; state offsets instead: partition=%d, searchedOffset=%d"
+                    .formatted(topic.name(), SEARCH_TIMEOUT.toSeconds(), partition, offset));
+          }
+          long firstOffset = offset;
+          for (FetchResult.SourceBatch batch : reader.fetchBatches(partition, offset)) {
+            RecordBatch header = batch.header();
+            if (matches.isEmpty()
+                && !header.isControlBatch()
+                && header.maxTimestamp() >= timeMillis) {
+              decoder.decodeBatch(
+                  header,
+                  batch.bytes(),
+                  (recordOffset, timestampMillis, _, _, _) -> {
+                    if (matches.isEmpty()
+                        && recordOffset >= firstOffset
+                        && timestampMillis >= timeMillis) {
+                      matches.add(recordOffset);
+                    }
+                  });
+            }
+            offset = header.nextOffset();
+          }
+        }
+        offsets.add(matches.isEmpty() ? offset : matches.getFirst());
+      }
+    }
+    return offsets;
   }
 
   /** Returns the end of every partition, or throws {@code UNAVAILABLE}. */

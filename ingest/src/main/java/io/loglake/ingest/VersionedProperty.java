@@ -1,6 +1,7 @@
 package io.loglake.ingest;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.github.luben.zstd.Zstd;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
@@ -11,6 +12,14 @@ import org.jspecify.annotations.Nullable;
 /** A catalog property that holds one record as JSON with a format version. */
 public final class VersionedProperty<T> {
   private static final int FORMAT_VERSION = 1;
+
+  /** The value is the Base64 text of a version 1 envelope, compressed with Zstandard. */
+  private static final int COMPRESSED_FORMAT_VERSION = 2;
+
+  /** The positions of thousands of partitions would exceed the catalog's limit. */
+  private static final int MAX_UNCOMPRESSED_BYTES = 256 << 10;
+
+  private static final int COMPRESSION_LEVEL = 19;
 
   private final Catalog catalog;
   private final String key;
@@ -50,6 +59,12 @@ public final class VersionedProperty<T> {
   /** Decodes a property value; throws {@code DATA_CORRUPTED} for an unknown format version. */
   public static <T> T decode(String text, Class<T> type) {
     Envelope envelope = Json.decode(text.getBytes(StandardCharsets.UTF_8), Envelope.class);
+    if (envelope.formatVersion() == COMPRESSED_FORMAT_VERSION) {
+      envelope =
+          Json.decode(
+              Zstd.decompress(Json.MAPPER.convertValue(envelope.value(), byte[].class)),
+              Envelope.class);
+    }
     if (envelope.formatVersion() != FORMAT_VERSION) {
       throw new LogLakeException(
           ErrorCode.DATA_CORRUPTED,
@@ -60,8 +75,15 @@ public final class VersionedProperty<T> {
   }
 
   public static String encode(Object value) {
+    byte[] json = encodeEnvelope(FORMAT_VERSION, value);
     return new String(
-        Json.encode(new Envelope(FORMAT_VERSION, Json.MAPPER.valueToTree(value))),
+        json.length <= MAX_UNCOMPRESSED_BYTES
+            ? json
+            : encodeEnvelope(COMPRESSED_FORMAT_VERSION, Zstd.compress(json, COMPRESSION_LEVEL)),
         StandardCharsets.UTF_8);
+  }
+
+  private static byte[] encodeEnvelope(int formatVersion, Object value) {
+    return Json.encode(new Envelope(formatVersion, Json.MAPPER.valueToTree(value)));
   }
 }

@@ -3,13 +3,19 @@ package io.loglake.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
+import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.table.SourcePosition;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** Opens the version 1 form of each property that ingest stores in the catalog. */
 class VersionedPropertyTest {
+  private static final String TOPIC_ID = "q1Sh-9_ISia_zwGINzRvyQ";
+
   @Test
   void readsVersion1() {
     assertThat(
@@ -64,12 +70,56 @@ class VersionedPropertyTest {
   @Test
   void rejectsAnUnknownVersion() {
     assertThatThrownBy(
-            () -> VersionedProperty.decode("{\"formatVersion\":2,\"value\":1}", Long.class))
-        .hasMessageContaining("formatVersion=2");
+            () -> VersionedProperty.decode("{\"formatVersion\":3,\"value\":1}", Long.class))
+        .hasMessageContaining("formatVersion=3");
   }
 
   private static <T> T decodeVersion1(String value, Class<T> type) {
     return VersionedProperty.decode(
         ("{'formatVersion':1,'value':" + value + "}").replace('\'', '"'), type);
+  }
+
+  @Test
+  void storesThePositionsOfTheMostPartitions() {
+    Random random = new Random(1);
+    Map<Integer, SourcePosition> start = createPositions(random);
+    Map<Integer, SourcePosition> end = createPositions(random);
+    var records =
+        new DroppedRecords(
+            1,
+            TOPIC_ID,
+            Maps.transformValues(end, SourcePosition::nextOffset),
+            Maps.transformValues(start, SourcePosition::nextOffset),
+            Maps.transformValues(end, position -> position.nextOffset() - 100),
+            end,
+            start,
+            false);
+    var property = new VersionedProperty<>(new LocalCatalog(), "key", DroppedRecords.class);
+    assertThat(property.compareAndSet(0, records)).isTrue();
+
+    assertThat(property.read().value()).isEqualTo(records);
+  }
+
+  private static Map<Integer, SourcePosition> createPositions(Random random) {
+    Map<Integer, SourcePosition> positions = new HashMap<>();
+    for (int partition = 0; partition < 9990; partition++) {
+      long offset = random.nextLong(1000, 1L << 36);
+      long timestampMillis = 1_800_000_000_000L + random.nextInt(1_000_000);
+      positions.put(
+          partition,
+          new SourcePosition(
+              TOPIC_ID,
+              offset,
+              random.nextInt(50),
+              new SourcePosition.Fingerprint(
+                  offset - random.nextInt(1, 500),
+                  offset,
+                  random.nextLong(1L << 32),
+                  timestampMillis),
+              List.of(),
+              null,
+              new SourcePosition.ReadSpan(random.nextLong(offset), timestampMillis)));
+    }
+    return positions;
   }
 }

@@ -118,6 +118,14 @@ public final class FakeSession implements SqlSession {
             types,
             _ -> BatchStream.of(List.of(Vectors.createBatch(types, List.of(row)))));
       }
+      case "unconfirmed" ->
+          new FakeStatement(
+              "INSERT",
+              List.of(),
+              List.of(),
+              _ -> {
+                throw new LogLakeException(ErrorCode.UNAVAILABLE, "The change has no backup yet");
+              });
       case "overload" -> throw new LogLakeException(ErrorCode.OVERLOADED, "Too many queries");
       case "BEGIN", "COMMIT", "ROLLBACK", "SET" ->
           new FakeStatement(

@@ -154,14 +154,16 @@ final class PartitionTask {
         firstEventsByProducerId.putIfAbsent(event.producerId(), event);
       }
     }
+    SourcePosition.Fingerprint fingerprint = batch.createFingerprint();
     position =
         new SourcePosition(
             position.topicId(),
             nextOffset,
             isInBatch ? header.partitionLeaderEpoch() : -1,
-            batch.createFingerprint(),
+            fingerprint,
             transactions,
-            null);
+            null,
+            SourcePosition.ReadSpan.addBatch(position.readSpan(), fingerprint));
   }
 
   /** Returns the range that is not yet in a segment, and starts the next one. */

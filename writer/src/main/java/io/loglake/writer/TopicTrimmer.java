@@ -191,14 +191,14 @@ final class TopicTrimmer {
             topic.name(), List.copyOf(offsets.keySet()), OffsetSpec.earliest(), OFFSET_TIMEOUT)
         .forEach((partition, startOffset) -> offsets.remove(partition, startOffset));
     Set<Integer> trimmablePartitions = Set.copyOf(offsets.keySet());
-    // A log that was truncated and has grown again holds unsaved records below the positions.
+    // A log that was truncated and has grown again holds unsaved records below the positions. After
+    // RESUME INGEST, that still holds for those of a backup.
     var fingerprints = new PositionFingerprints(context.topics(), topic);
-    for (TableSnapshot table : tables) {
+    for (Map<Integer, SourcePosition> positions : Set.copyOf(bounds)) {
       offsets
           .keySet()
           .retainAll(
-              fingerprints.findIntactPartitions(
-                  Maps.filterKeys(table.getSourcePositions(), offsets::containsKey)));
+              fingerprints.findIntactPartitions(Maps.filterKeys(positions, offsets::containsKey)));
     }
     TrimLock lock = new TrimLock(context.catalog(), topic.name());
     if (!offsets.isEmpty()) {

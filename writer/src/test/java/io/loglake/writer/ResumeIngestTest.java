@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.apache.commons.io.FileUtils;
@@ -52,7 +53,7 @@ class ResumeIngestTest {
   private static final long PRODUCER_MILLIS = System.currentTimeMillis();
   private static final String EQUAL_RECORD = "{\"id\":0}";
   private static final List<String> OWN_TOPICS =
-      List.of("own", "own_deleted", "recreated", "legacy", "untrimmed", "returned");
+      List.of("own", "own_deleted", "recreated", "legacy", "untrimmed", "returned", "resumed");
   private static final List<String> USER_TOPICS =
       List.of("plain", "added", "renamed", "unit", "dropped", "deleted", "rejected", "stated");
 
@@ -273,6 +274,37 @@ class ResumeIngestTest {
   }
 
   @Test
+  void trimsNothingThatABackupFromBeforeTheResumeWouldReadAgain() {
+    waitUntilStopped("resumed");
+    cluster.stopWriter("a");
+    long backupSnapshotId = cluster.catalog.getBackupSnapshotId();
+    cluster.resumeIngest("resumed");
+    AtomicBoolean hasBackup = new AtomicBoolean();
+    AtomicInteger passCount = new AtomicInteger();
+    Catalog withOldBackup =
+        WriterTest.intercept(
+            Catalog.class,
+            cluster.catalog.createClient("a"),
+            "getBackupSnapshotId",
+            (_, _) -> {
+              if (!hasBackup.get()) {
+                return 0L;
+              }
+              passCount.incrementAndGet();
+              return backupSnapshotId;
+            });
+    cluster.startWriter("a", withOldBackup, cluster.store, Map.of("kafka.trim_delay", "0s"));
+    waitUntil(
+        "the new records",
+        () -> getNextOffset("resumed") == KEPT_COUNT + TOTAL_COUNT - SAVED_COUNT);
+
+    hasBackup.set(true);
+
+    waitUntil("the end of a pass", () -> passCount.get() >= 2);
+    assertThat(getLogStart("resumed")).isZero();
+  }
+
+  @Test
   void rejectsAnOffsetOutsideOfTheLogOrOfARunningPartition() {
     waitUntilStopped("stated");
 
@@ -289,7 +321,8 @@ class ResumeIngestTest {
     createTable("idle");
     produceRecords("idle", 0, 3);
     cluster.assertIds("idle", LongStream.range(0, 3));
-    var expected = cluster.getTable("idle").getSourcePositions();
+    var expected =
+        Map.of(0, cluster.getTable("idle").getSourcePositions().get(0).withoutReadSpan());
     cluster.stopWriter("a");
     removeFingerprint("idle");
 

@@ -16,6 +16,7 @@ import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.TopicLifecycle;
 import io.loglake.ingest.TrimLock;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -133,6 +135,34 @@ class TableStartTest {
     cluster.startWriter("a");
 
     cluster.assertIds(name, LongStream.range(5, 8));
+  }
+
+  @Test
+  void startsAtARecordOfThatTimeAndNotAtAMarker() {
+    cluster.createForeignTopic("backfill", Map.of());
+    Instant firstTime = Instant.now().minus(Duration.ofDays(1));
+    try (var producer =
+        cluster.createProducer(Map.of("transactional.id", "backfill", "linger.ms", 1000))) {
+      producer.initTransactions();
+      for (int id = 0; id < 10; id++) {
+        if (id % 2 == 0) {
+          producer.beginTransaction();
+        }
+        byte[] value = ("{\"id\":" + id + "}").getBytes(StandardCharsets.UTF_8);
+        var _ =
+            producer.send(
+                new ProducerRecord<>(
+                    "backfill", 0, firstTime.plusSeconds(id).toEpochMilli(), null, value));
+        if (id % 2 == 1) {
+          producer.commitTransaction();
+        }
+      }
+    }
+    createTable("backfill", Map.of("kafka_start", firstTime.plusSeconds(7).toString()));
+
+    cluster.startWriter("a");
+
+    cluster.assertIds("backfill", LongStream.range(7, 10));
   }
 
   @Test

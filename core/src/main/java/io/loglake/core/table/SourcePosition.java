@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param lostTimestampMillis set from a RESUME INGEST that moved the position back until the next
  *     batch is read: the timestamp of the last batch that Kafka had lost. A next batch that is not
  *     newer may be a saved one that has returned.
+ * @param readSpan null until a batch is read from a start, a stripe's start or an earlier version's
+ *     position
  */
 public record SourcePosition(
     String topicId,
@@ -22,7 +24,22 @@ public record SourcePosition(
     int leaderEpoch,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Fingerprint fingerprint,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<OpenTransaction> openTransactions,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lostTimestampMillis) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lostTimestampMillis,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReadSpan readSpan) {
+  /**
+   * No batch that was read from {@code firstOffset} up to the position has a timestamp above {@code
+   * maxTimestampMillis}. A log with such a batch is another one, even if log compaction has removed
+   * the batch of the fingerprint.
+   */
+  public record ReadSpan(long firstOffset, long maxTimestampMillis) {
+    public static ReadSpan addBatch(@Nullable ReadSpan span, Fingerprint batch) {
+      return span == null
+          ? new ReadSpan(batch.baseOffset(), batch.timestampMillis())
+          : new ReadSpan(
+              span.firstOffset, Math.max(span.maxTimestampMillis, batch.timestampMillis()));
+    }
+  }
+
   /**
    * The offset range, CRC and highest timestamp of the batch that holds {@code nextOffset - 1}, or
    * of an adjacent batch if log compaction removed that offset. {@code endOffset} is exclusive. An
@@ -55,7 +72,7 @@ public record SourcePosition(
 
   public SourcePosition(
       String topicId, long nextOffset, int leaderEpoch, @Nullable Fingerprint fingerprint) {
-    this(topicId, nextOffset, leaderEpoch, fingerprint, List.of(), null);
+    this(topicId, nextOffset, leaderEpoch, fingerprint, List.of(), null, null);
   }
 
   public SourcePosition(String topicId, long nextOffset, int leaderEpoch) {
@@ -68,11 +85,16 @@ public record SourcePosition(
 
   public SourcePosition withOpenTransactions(List<OpenTransaction> transactions) {
     return new SourcePosition(
-        topicId, nextOffset, leaderEpoch, fingerprint, transactions, lostTimestampMillis);
+        topicId, nextOffset, leaderEpoch, fingerprint, transactions, lostTimestampMillis, readSpan);
+  }
+
+  public SourcePosition withoutReadSpan() {
+    return new SourcePosition(
+        topicId, nextOffset, leaderEpoch, fingerprint, openTransactions, lostTimestampMillis, null);
   }
 
   public SourcePosition withLostTimestamp(@Nullable Long timestampMillis) {
     return new SourcePosition(
-        topicId, nextOffset, leaderEpoch, fingerprint, openTransactions, timestampMillis);
+        topicId, nextOffset, leaderEpoch, fingerprint, openTransactions, timestampMillis, readSpan);
   }
 }

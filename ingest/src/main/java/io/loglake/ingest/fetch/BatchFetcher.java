@@ -427,7 +427,7 @@ public final class BatchFetcher implements AutoCloseable {
     if (replicas.isFallbackReplica(cursor, node)) {
       cursor.preferredFollowerId = node.id();
     }
-    cursor.advancePastBatch(batches.getLast());
+    cursor.advancePastBatches(batches);
     cursor.markLogVerified(node);
     addResult(new FetchResult.Batches(partition, batches, Math.max(0, endOffset - cursor.offset)));
   }

@@ -6,11 +6,13 @@ import java.nio.channels.SelectionKey;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one partition in a {@link BatchFetcher}. */
@@ -39,6 +41,8 @@ final class Cursor {
 
   /** The last batch before {@link #offset}, or null if it is unknown. */
   @Nullable Fingerprint fingerprint;
+
+  SourcePosition.@Nullable ReadSpan readSpan;
 
   /** The connection of the last fetch request. */
   @Nullable SelectionKey requestConnectionKey;
@@ -78,6 +82,7 @@ final class Cursor {
     offset = position.nextOffset();
     lastEpoch = position.leaderEpoch();
     fingerprint = position.fingerprint();
+    readSpan = position.readSpan();
     isAtBatchStart =
         fingerprint != null && !fingerprint.isLogStart() && fingerprint.endOffset() == offset;
     if (fingerprint != null && isAtBatchStart) {
@@ -90,6 +95,16 @@ final class Cursor {
     return fingerprint == null
         || new LogVersion(requestConnectionKey, requestEpoch)
             .equals(verifiedLogsByNodeId.get(node.id()));
+  }
+
+  /** Returns whether {@code header} precedes the position, and is newer than all that was read. */
+  boolean isUnreadBatch(RecordBatch header) {
+    return readSpan != null
+        && header.magic() >= RecordBatch.MAGIC_VALUE_V2
+        && header.baseOffset() >= readSpan.firstOffset()
+        && header.baseOffset() < offset
+        && header.maxTimestamp() > readSpan.maxTimestampMillis()
+        && header.isValid();
   }
 
   void markLogVerified(Node node) {
@@ -131,7 +146,11 @@ final class Cursor {
     emptyResponseCount = 0;
   }
 
-  void advancePastBatch(FetchResult.SourceBatch batch) {
+  void advancePastBatches(List<FetchResult.SourceBatch> batches) {
+    for (FetchResult.SourceBatch read : batches) {
+      readSpan = SourcePosition.ReadSpan.addBatch(readSpan, read.createFingerprint());
+    }
+    FetchResult.SourceBatch batch = batches.getLast();
     recordSuccess();
     confirmation.replacePredecessor(batch.header());
     offset = batch.header().nextOffset();

@@ -6,8 +6,11 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** The outcome of a fetch from the last offset of a {@link Fingerprint}. */
 enum FingerprintCheck {
-  /** The replica has the batch, or log compaction removed or rewrote it. */
+  /** The replica has the batch. */
   PASSED,
+
+  /** The replica lacks the batch, as it does if log compaction removed or rewrote it. */
+  REMOVED,
 
   /** The replica has other records at those offsets. */
   DIVERGED,
@@ -35,7 +38,7 @@ enum FingerprintCheck {
             && (!first.isValid() || HeaderConfirmation.isRewritten(first)))
         // Log compaction does not preserve the offset range in message formats 0 and 1.
         || (allowsGaps && first.magic() < RecordBatch.MAGIC_VALUE_V2)) {
-      return PASSED;
+      return REMOVED;
     }
     return first.isValid() ? DIVERGED : CORRUPT;
   }

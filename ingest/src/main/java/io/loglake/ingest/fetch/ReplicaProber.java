@@ -65,6 +65,11 @@ final class ReplicaProber {
     } else if (probe instanceof HeaderProbe.MarkerSearch search) {
       markers.continueMarkerSearch(cursor, node, search, data);
     } else if (probe instanceof HeaderProbe.Predecessor predecessor) {
+      if (headers.stream().filter(cursor::isUnreadBatch).findFirst().orElse(null)
+          instanceof RecordBatch unread) {
+        failures.handleDivergence(cursor, node, unread.baseOffset());
+        return;
+      }
       if (!cursor.isAtBatchStart
           && !headers.isEmpty()
           && headers.getFirst().nextOffset() == cursor.offset) {
@@ -154,6 +159,11 @@ final class ReplicaProber {
     return batches;
   }
 
+  private static void acceptLastBatch(Cursor cursor, Node node, HeaderProbe.LastBatch probe) {
+    cursor.markLogVerified(node);
+    cursor.completedProbes.add(Map.entry(node.id(), probe));
+  }
+
   private void verifyLastBatch(
       Cursor cursor,
       Node node,
@@ -167,9 +177,13 @@ final class ReplicaProber {
       cursor.isLastBatchMissing = true;
     } else {
       switch (FingerprintCheck.compareHeaders(probe.fingerprint(), headers, allowsGaps)) {
-        case PASSED -> {
-          cursor.markLogVerified(node);
-          cursor.completedProbes.add(Map.entry(node.id(), probe));
+        case PASSED -> acceptLastBatch(cursor, node, probe);
+        case REMOVED -> {
+          // Only the batches before it can show that the log was rolled back.
+          HeaderProbe search = HeaderProbe.Predecessor.createFirstProbe(cursor.offset);
+          if (cursor.readSpan == null || !cursor.startProbe(node, search)) {
+            acceptLastBatch(cursor, node, probe);
+          }
         }
         case DIVERGED -> failures.handleDivergence(cursor, node, baseOffset);
         case CORRUPT ->

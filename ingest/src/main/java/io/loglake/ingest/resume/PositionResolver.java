@@ -142,7 +142,10 @@ public final class PositionResolver implements AutoCloseable {
                         topic.topicId(),
                         position.nextOffset(),
                         position.leaderEpoch(),
-                        position.fingerprint()));
+                        position.fingerprint(),
+                        List.of(),
+                        null,
+                        position.readSpan()));
                 return;
               }
               ReadHistory history =

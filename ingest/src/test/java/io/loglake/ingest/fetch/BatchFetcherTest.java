@@ -471,6 +471,34 @@ class BatchFetcherTest {
     }
   }
 
+  /** A batch is offset:values:timestamp. */
+  @ParameterizedTest
+  @CsvSource({
+    "0:x:40 1:y:41 4:z:42, true",
+    "0:a:10 2:y:41 4:z:42, true",
+    "0:x:31 9:z:42, true",
+    "0:a:10 1:bc:30 4:z:42, false",
+    "1:bc:30 4:z:5, false",
+    "4:z:42, false"
+  })
+  void checksTheEarlierBatchesIfLogCompactionRemovedTheLastOne(String log, boolean isRolledBack)
+      throws IOException {
+    FakeBroker broker = startBroker("0:a:10 1:bc:30 3:d:15");
+    try (BatchFetcher fetcher = startFetcher(0, -1, true)) {
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L, 1L, 3L);
+
+      broker.restartWithLog(parseLog(log));
+
+      assertThat(
+              waitForResult(
+                  fetcher,
+                  result ->
+                      !(result instanceof FetchResult.Failed
+                          || result instanceof FetchResult.Idle)))
+          .isInstanceOf(isRolledBack ? FetchResult.Diverged.class : FetchResult.Batches.class);
+    }
+  }
+
   /** Batch b was at offset 5. The log equals an intact compacted one. */
   @Test
   @ExpectedFailure(value = "N35", message = "FetchResult.Batches")
@@ -632,7 +660,11 @@ class BatchFetcherTest {
     SimpleRecord[] records =
         fields[1]
             .chars()
-            .mapToObj(value -> new SimpleRecord(new byte[] {(byte) value}))
+            .mapToObj(
+                value ->
+                    new SimpleRecord(
+                        fields.length > 2 ? Long.parseLong(fields[2]) : RecordBatch.NO_TIMESTAMP,
+                        new byte[] {(byte) value}))
             .toArray(SimpleRecord[]::new);
     return MemoryRecords.withRecords(Long.parseLong(fields[0]), Compression.NONE, 0, records)
         .firstBatch();

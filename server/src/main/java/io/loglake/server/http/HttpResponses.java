@@ -57,6 +57,10 @@ final class HttpResponses {
           case INTERNAL_ERROR, DATA_CORRUPTED, DISK_FULL -> 500;
           default -> 400;
         };
+    if (error instanceof UnknownOutcomeException) {
+      // HTTP clients and proxies repeat a request after 503, and some after any server error.
+      status = 409;
+    }
     if (status == 500) {
       LOG.error("Internal error in {}", exchange.getHttpContext().getPath(), error);
     }

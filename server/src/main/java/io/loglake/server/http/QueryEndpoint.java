@@ -140,8 +140,10 @@ public final class QueryEndpoint {
     String token = request.writeToken();
     return token == null
         ? runQuery(user, request, response)
-        : Futures.await(
-            writeTokens.executeOnce(user, token, () -> runQuery(user, request, response)));
+        : UnknownOutcomeException.runWrite(
+            () ->
+                Futures.await(
+                    writeTokens.executeOnce(user, token, () -> runQuery(user, request, response))));
   }
 
   private Request readRequest(HttpExchange exchange, RequestMemory requestMemory)
@@ -246,8 +248,12 @@ public final class QueryEndpoint {
         throw new LogLakeException(
             ErrorCode.PROTOCOL_VIOLATION, "A statement that returns rows takes no \"write_token\"");
       }
+      List<@Nullable Object> values =
+          JsonParameters.parseValues(parameters, statement.getParameterTypes());
       SqlSession.Result result =
-          statement.execute(JsonParameters.parseValues(parameters, statement.getParameterTypes()));
+          isWrite
+              ? UnknownOutcomeException.runWrite(() -> statement.execute(values))
+              : statement.execute(values);
       try (BatchStream rows = result.rows()) {
         json.writeStartObject();
         json.writeStringField("command", result.command());
