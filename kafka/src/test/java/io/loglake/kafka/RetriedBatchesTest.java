@@ -3,6 +3,7 @@ package io.loglake.kafka;
 import static io.loglake.kafka.KafkaTestCluster.TOPIC;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -12,31 +13,46 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends produce requests directly, so that the test chooses the sequence numbers. */
 class RetriedBatchesTest {
-  /** The last version that identifies a topic by name. */
-  private static final short PRODUCE_VERSION = 12;
+  /** The last version whose transactions share an epoch, as those of librdkafka do. */
+  private static final short PRODUCE_VERSION = 11;
+
+  private static final String TRANSACTIONAL_ID = "application";
 
   private static final Response OUT_OF_ORDER =
       new Response(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, -1);
@@ -90,45 +106,155 @@ class RetriedBatchesTest {
     assertEquals(OUT_OF_ORDER, produceBatch(1, 1, 2, 2), "another epoch");
   }
 
-  /** Returns the first response that is not a retriable error. */
+  @ParameterizedTest(name = "restarts={0}")
+  @ValueSource(booleans = {false, true})
+  void acknowledgesATransactionalRetryOnlyWithinItsTransaction(boolean restarts)
+      throws IOException {
+    long producerId = initializeProducer();
+    addPartition(producerId);
+    for (int sequence = 0; sequence < 8; sequence++) {
+      assertEquals(new Response(Errors.NONE, sequence), produceInTransaction(producerId, sequence));
+    }
+    assertEquals(new Response(Errors.NONE, 1), produceInTransaction(producerId, 1));
+    assertEquals(new Response(Errors.NONE, 6), produceInTransaction(producerId, 6));
+    abortTransaction(producerId);
+    // This succeeds only after the abort marker is written.
+    addPartition(producerId);
+    if (restarts) {
+      cluster.stopNodes(1);
+      cluster.startNodes(1);
+    }
+
+    for (int sequence : List.of(1, 6, 7)) {
+      assertEquals(
+          new Response(Errors.UNKNOWN_PRODUCER_ID, -1), produceInTransaction(producerId, sequence));
+    }
+    abortTransaction(producerId);
+    addPartition(producerId);
+    assertEquals(new Response(Errors.NONE, 10), produceInTransaction(producerId, 8));
+    assertEquals(new Response(Errors.NONE, 10), produceInTransaction(producerId, 8));
+    for (int sequence : List.of(1, 6, 7)) {
+      assertEquals(-1, produceInTransaction(producerId, sequence).baseOffset());
+    }
+  }
+
+  /** A read of the first segment fails, which makes the response a storage error. */
+  @Test
+  void readsOnlyTheBatchesSinceThePossibleOriginal() throws IOException {
+    produceBatch(2, 0, 0, 1);
+    UnifiedLog log =
+        Iterables.getOnlyElement(cluster.getNode(1).service().findKafka().orElseThrow().getLogs());
+    LogSegment firstSegment = log.activeSegment();
+    log.roll();
+    for (int sequence = 0; sequence < 8000; sequence += 1000) {
+      produceBatch(1, 0, sequence, 1000);
+    }
+    firstSegment.log().channel().close();
+
+    assertEquals(OUT_OF_ORDER, sendBatch(createBatch(1, 1, 1, 1)), "a new epoch");
+    assertEquals(OUT_OF_ORDER, sendBatch(createBatch(2, 0, 2, 1)), "a sequence gap");
+    assertEquals(new Response(Errors.NONE, 1), sendBatch(createBatch(1, 0, 0, 1000)));
+    assertEquals(new Response(Errors.NONE, 1001), sendBatch(createBatch(1, 0, 1000, 1000)));
+  }
+
+  private long initializeProducer() {
+    var lookup = new FindCoordinatorRequestData().setKeyType((byte) 1).setKey(TRANSACTIONAL_ID);
+    waitForSuccess(new FindCoordinatorRequest.Builder(lookup).build((short) 3));
+    var data =
+        new InitProducerIdRequestData()
+            .setTransactionalId(TRANSACTIONAL_ID)
+            .setTransactionTimeoutMs(600_000);
+    var response = waitForSuccess(new InitProducerIdRequest.Builder(data).build((short) 4));
+    return ((InitProducerIdResponse) response).data().producerId();
+  }
+
+  private void addPartition(long producerId) {
+    waitForSuccess(
+        AddPartitionsToTxnRequest.Builder.forClient(
+                TRANSACTIONAL_ID, producerId, (short) 0, List.of(new TopicPartition(TOPIC, 0)))
+            .build((short) 3));
+  }
+
+  private void abortTransaction(long producerId) {
+    var data =
+        new EndTxnRequestData().setTransactionalId(TRANSACTIONAL_ID).setProducerId(producerId);
+    waitForSuccess(new EndTxnRequest.Builder(data, false).build((short) 3));
+  }
+
+  private AbstractResponse waitForSuccess(AbstractRequest request) {
+    AtomicReference<AbstractResponse> response = new AtomicReference<>();
+    KafkaTestCluster.waitUntil(
+        "the success of " + request.apiKey(),
+        () -> {
+          response.set(sendRequest(request));
+          return response.get().errorCounts().keySet().equals(Set.of(Errors.NONE));
+        });
+    return response.get();
+  }
+
+  private Response produceInTransaction(long producerId, int sequence) {
+    return produceBatch(
+        MemoryRecords.withTransactionalRecords(
+            Compression.NONE, producerId, (short) 0, sequence, createRecords(1)));
+  }
+
   private Response produceBatch(long producerId, int epoch, int baseSequence, int recordCount) {
-    SimpleRecord[] records = new SimpleRecord[recordCount];
-    // Kafka expires a producer whose last record is a day old.
-    Arrays.fill(records, new SimpleRecord(System.currentTimeMillis(), new byte[1]));
+    return produceBatch(createBatch(producerId, epoch, baseSequence, recordCount));
+  }
+
+  /** Returns the first response that is not a retriable error. */
+  private Response produceBatch(MemoryRecords batch) {
     AtomicReference<Response> response = new AtomicReference<>();
     KafkaTestCluster.waitUntil(
         "a response of the leader",
         () -> {
-          response.set(
-              sendRequest(
-                  MemoryRecords.withIdempotentRecords(
-                      Compression.NONE, producerId, (short) epoch, baseSequence, records)));
+          response.set(sendBatch(batch));
           return !(response.get().error().exception() instanceof RetriableException);
         });
     return response.get();
   }
 
-  private Response sendRequest(MemoryRecords records) throws IOException {
-    ProduceRequestData data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(60_000);
+  private static MemoryRecords createBatch(
+      long producerId, int epoch, int baseSequence, int recordCount) {
+    return MemoryRecords.withIdempotentRecords(
+        Compression.NONE, producerId, (short) epoch, baseSequence, createRecords(recordCount));
+  }
+
+  private static SimpleRecord[] createRecords(int recordCount) {
+    SimpleRecord[] records = new SimpleRecord[recordCount];
+    // Kafka expires a producer whose last record is a day old.
+    Arrays.fill(records, new SimpleRecord(System.currentTimeMillis(), new byte[1]));
+    return records;
+  }
+
+  private Response sendBatch(MemoryRecords records) throws IOException {
+    ProduceRequestData data =
+        new ProduceRequestData()
+            .setAcks((short) -1)
+            .setTimeoutMs(60_000)
+            .setTransactionalId(records.firstBatch().isTransactional() ? TRANSACTIONAL_ID : null);
     data.topicData()
         .add(
             new TopicProduceData()
                 .setName(TOPIC)
                 .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
-    RequestHeader header = new RequestHeader(ApiKeys.PRODUCE, PRODUCE_VERSION, "test", 1);
-    byte[] request =
-        Utils.toArray(new ProduceRequest(data, PRODUCE_VERSION).serializeWithHeader(header));
+    var response = (ProduceResponse) sendRequest(new ProduceRequest(data, PRODUCE_VERSION));
+    var partition = response.data().responses().iterator().next().partitionResponses().getFirst();
+    return new Response(Errors.forCode(partition.errorCode()), partition.baseOffset());
+  }
+
+  private AbstractResponse sendRequest(AbstractRequest request) throws IOException {
+    RequestHeader header = new RequestHeader(request.apiKey(), request.version(), "test", 1);
+    byte[] bytes = Utils.toArray(request.serializeWithHeader(header));
     HostAndPort address =
         HostAndPort.fromString(cluster.getRegistry().getBroker(1).clientAddress());
     try (Socket socket = new Socket(address.getHost(), address.getPort())) {
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-      output.writeInt(request.length);
-      output.write(request);
+      output.writeInt(bytes.length);
+      output.write(bytes);
       DataInputStream input = new DataInputStream(socket.getInputStream());
-      ByteBuffer buffer = ByteBuffer.wrap(input.readNBytes(input.readInt()));
-      var response = (ProduceResponse) AbstractResponse.parseResponse(buffer, header);
-      var partition = response.data().responses().iterator().next().partitionResponses().getFirst();
-      return new Response(Errors.forCode(partition.errorCode()), partition.baseOffset());
+      return AbstractResponse.parseResponse(
+          ByteBuffer.wrap(input.readNBytes(input.readInt())), header);
     }
   }
 }

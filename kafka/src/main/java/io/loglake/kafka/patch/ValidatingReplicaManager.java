@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -27,6 +26,7 @@ import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest.PartitionData;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.image.MetadataImage;
@@ -68,6 +68,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
   /** A repair invalidates every concurrent read, whose seek may have used the corrupt header. */
   private final StampedLock repairLock = new StampedLock();
 
+  private final RetriedBatches retriedBatches = new RetriedBatches();
   private final LogWitness witness;
   private final LogValidator logValidator;
   private final CountDownLatch shutdownRequest = new CountDownLatch(1);
@@ -113,7 +114,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
     return new WitnessFetcherManager(this, metrics, time, quota, witness);
   }
 
-  /** Answers with {@link RetriedBatches} where Kafka refuses a sequence number. */
+  /** Lets {@link RetriedBatches} correct the results of clients' batches. */
   @Override
   public scala.collection.Map<TopicIdPartition, LogAppendResult> appendRecordsToLeader(
       short requiredAcks,
@@ -136,25 +137,25 @@ public final class ValidatingReplicaManager extends ReplicaManager {
                     actionQueue,
                     verificationGuards,
                     transactionVersion)));
-    results.replaceAll(
-        (name, result) ->
-            result.error() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
-                ? resolveRefusal(name, records.apply(name), result)
-                : result);
+    if (origin == AppendOrigin.CLIENT) {
+      results.replaceAll((name, result) -> correctResult(name, records.apply(name), result));
+    }
     return CollectionConverters.asScala(results);
   }
 
-  private LogAppendResult resolveRefusal(
-      TopicIdPartition name, MemoryRecords records, LogAppendResult refusal) {
+  private LogAppendResult correctResult(
+      TopicIdPartition name, MemoryRecords records, LogAppendResult result) {
     try {
       // A produce request has exactly one batch for each partition.
-      return RetriedBatches.resolveRefusal(
-          getPartitionOrException(name.topicPartition()), records.firstBatch(), refusal);
-    } catch (RuntimeException exception) {
+      return records.firstBatch() instanceof RecordBatch batch
+              && RetriedBatches.needsCorrection(batch, result)
+          ? retriedBatches.correctResult(
+              getPartitionOrException(name.topicPartition()), batch, result)
+          : result;
+    } catch (IOException | RuntimeException exception) {
       // The leader may have changed, or a segment may have been deleted. Clients retry this error.
       LOG.warn("Cannot search {} for a retried batch", name, exception);
-      return new LogAppendResult(
-          refusal.logAppendSummary(), Optional.of(Errors.KAFKA_STORAGE_ERROR.exception()), false);
+      return RetriedBatches.replaceError(result, Errors.KAFKA_STORAGE_ERROR);
     }
   }
 
