@@ -2,7 +2,9 @@ package io.loglake.kafka;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.kafka.log.LogWitness;
+import io.loglake.kafka.patch.LogLoaderPatch;
 import io.loglake.kafka.patch.MarkerRetainingBroker;
 import io.loglake.kafka.patch.TransactionStartTimes;
 import io.loglake.kafka.patch.ValidatingReplicaManager;
@@ -15,13 +17,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import kafka.raft.KafkaRaftManager;
-import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.server.Server;
 import kafka.server.SharedServer;
 import kafka.server.StandardFaultHandlerFactory;
+import kafka.server.metadata.BrokerMetadataPublisher;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.metadata.BrokerState;
 import org.apache.kafka.raft.QuorumConfig;
@@ -42,7 +44,7 @@ final class KafkaInstance implements AutoCloseable {
   private static final Duration CONTROLLED_SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
   private final SharedServer sharedServer;
-  private final BrokerServer broker;
+  private final MarkerRetainingBroker broker;
   private final @Nullable ControllerServer controller;
   private volatile boolean isControllerRunning;
   private volatile boolean isBrokerRunning;
@@ -53,6 +55,7 @@ final class KafkaInstance implements AutoCloseable {
       KafkaConfig configuration,
       LogWitness witness,
       ValidatingReplicaManager.LogValidator logValidator) {
+    LogLoaderPatch.install();
     var storage =
         KafkaRaftServer.initializeLogDirs(
             configuration, LoggerFactory.getLogger(KafkaRaftServer.class), "");
@@ -117,9 +120,24 @@ final class KafkaInstance implements AutoCloseable {
 
   /** Makes a {@link #startBroker} call that waits for the controllers throw. */
   void cancelBrokerStart() {
-    if (!isBrokerRunning && broker.brokerState() == BrokerState.STARTING) {
+    BrokerState state = isBrokerRunning ? BrokerState.RUNNING : broker.brokerState();
+    // After a fatal fault, the logs may never be loaded.
+    if (state == BrokerState.STARTING || (state == BrokerState.RECOVERY && hasFailed())) {
       broker.lifecycleManager().beginShutdown();
+      if (hasFailed()
+          && broker.brokerMetadataPublisher() instanceof BrokerMetadataPublisher publisher) {
+        publisher.firstPublishFuture().cancel(false);
+      }
     }
+  }
+
+  /** Must be called after a fault for which Kafka would halt the process, and now continues. */
+  void markAsFailed() {
+    broker.markAsFailed();
+  }
+
+  boolean hasFailed() {
+    return broker.hasFailed();
   }
 
   @VisibleForTesting
@@ -169,6 +187,15 @@ final class KafkaInstance implements AutoCloseable {
         isControllerStopping = true;
         controller.shutdown();
       }
+      waitForLogRecovery();
     }
+  }
+
+  /** After the recovery of one log has failed, Kafka does not wait for that of the others. */
+  private void waitForLogRecovery() {
+    String namePrefix = "log-recovery-" + broker.config().metadataLogDir() + "-";
+    Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith(namePrefix))
+        .forEach(Uninterruptibles::joinUninterruptibly);
   }
 }

@@ -189,6 +189,7 @@ public final class KafkaService implements AutoCloseable {
         (status, _) -> {
           Run current = run;
           if (current != null && disk.isFull()) {
+            current.kafka().markAsFailed();
             current.stopRequest().countDown();
           } else {
             Runtime.getRuntime().halt(status);
@@ -314,7 +315,10 @@ public final class KafkaService implements AutoCloseable {
     try (KafkaInstance kafka = current.kafka()) {
       kafka.startController();
       if (startsControllerFirst) {
-        recovery.waitForOtherLeaders(registry);
+        recovery.waitForOtherLeaders(registry, kafka::hasFailed);
+        if (kafka.hasFailed()) {
+          return;
+        }
         generation.markAsCurrent();
         witness.beginRun();
       }
@@ -323,6 +327,10 @@ public final class KafkaService implements AutoCloseable {
       firstStart.complete(null);
       waitForFault(current, stepDetector);
     } catch (RuntimeException failure) {
+      if (current.kafka().hasFailed() && !isClosed) {
+        LOG.warn("Starting Kafka again, because it failed on a full disk: {}", failure.toString());
+        return;
+      }
       // The registry may have changed back between the cancellation and the end of the shutdown.
       if (isClosed || !(current.isStartCanceled().get() || isStartOutdated(registry))) {
         throw failure;
@@ -333,8 +341,8 @@ public final class KafkaService implements AutoCloseable {
     } finally {
       run = null;
       witness.endRun();
-      if (disk.isFull()) {
-        // An append may have failed after Kafka stopped handling disk errors.
+      if (current.kafka().hasFailed() || disk.isFull()) {
+        // A recovery may have failed, or an append after Kafka stopped handling disk errors.
         logDirectory.markAsCrashed();
       }
     }
@@ -406,10 +414,11 @@ public final class KafkaService implements AutoCloseable {
 
   /**
    * A starting broker would wait forever for a controller at its previous address or of a
-   * superseded cluster.
+   * superseded cluster, and for metadata after its own metadata log has failed.
    */
   private void cancelOutdatedStart() throws IOException {
-    if (run instanceof Run current && isStartOutdated(current.registry())) {
+    if (run instanceof Run current
+        && (current.kafka().hasFailed() || isStartOutdated(current.registry()))) {
       current.isStartCanceled().set(true);
       current.kafka().cancelBrokerStart();
     }

@@ -60,6 +60,9 @@ public final class KafkaTestCluster implements AutoCloseable {
   LocalCatalog catalog = new LocalCatalog();
   Duration checkInterval = Duration.ofSeconds(1);
 
+  /** The free space of the disks of the nodes that are launched from now on. */
+  long initialUsableBytes = DISK_BYTES;
+
   /** The node whose controller port does not answer, or 0. */
   volatile int silentControllerNumber;
 
@@ -165,6 +168,8 @@ public final class KafkaTestCluster implements AutoCloseable {
     registerNode(catalog, context.nodeId(), rpcServer.getAddress());
     acceptConnections(number);
     TestDisk disk = new TestDisk(context.dataDirectory());
+    long usableBytes = initialUsableBytes;
+    disk.usableBytes = () -> usableBytes;
     KafkaService service =
         new KafkaService(context, createCatalogClient(), rpcServer, rpcClient, disk, checkInterval);
     nodes.put(number, new TestNode(service, service.startSupervisor(), disk, rpcServer));

@@ -1,5 +1,6 @@
 package io.loglake.writer;
 
+import io.loglake.kafka.patch.LogLoaderPatch;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -37,6 +38,8 @@ final class ExternalKafka implements AutoCloseable {
   private final ReplicaManager replicas;
 
   ExternalKafka(Path directory) throws Exception {
+    // The bundled Kafka of later tests shares this class. It differs only after an I/O error.
+    LogLoaderPatch.install();
     new Formatter()
         .setNodeId(1)
         .setClusterId(Uuid.randomUuid().toString())

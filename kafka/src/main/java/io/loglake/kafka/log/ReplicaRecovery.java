@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.common.Node;
@@ -95,7 +96,7 @@ public final class ReplicaRecovery {
       logDirectory.copyLatestMetadataLog(
           fetchMetadataLogEnds(registry, acceptsDataLoss ? 0 : peerCount));
     } else {
-      waitForOtherLeaders(registry);
+      waitForOtherLeaders(registry, () -> false);
       if (registry.findBrokerId(context.nodeId()) <= registry.controllerCount()) {
         copyLeaderMetadataLog(registry);
       }
@@ -117,8 +118,11 @@ public final class ReplicaRecovery {
    * Waits until other nodes lead every replicated partition of this node. Kafka then admits this
    * node to a partition only once it has caught up.
    */
-  public void waitForOtherLeaders(KafkaRegistry registry) throws InterruptedException {
-    while (registry.brokers().size() > 1 && !haveOtherLeaders(registry)) {
+  public void waitForOtherLeaders(KafkaRegistry registry, BooleanSupplier isCanceled)
+      throws InterruptedException {
+    while (registry.brokers().size() > 1
+        && !isCanceled.getAsBoolean()
+        && !haveOtherLeaders(registry)) {
       Thread.sleep(RETRY_DELAY);
     }
   }

@@ -23,6 +23,7 @@ public final class MarkerRetainingBroker extends BrokerServer {
   private final LogWitness witness;
   private final ValidatingReplicaManager.LogValidator logValidator;
   private volatile @Nullable ValidatingReplicaManager validatingManager;
+  private volatile boolean hasFailed;
 
   public MarkerRetainingBroker(
       SharedServer sharedServer,
@@ -31,6 +32,20 @@ public final class MarkerRetainingBroker extends BrokerServer {
     super(sharedServer);
     this.witness = witness;
     this.logValidator = logValidator;
+  }
+
+  /** Makes this broker open no further log. */
+  public void markAsFailed() {
+    hasFailed = true;
+  }
+
+  public boolean hasFailed() {
+    return hasFailed;
+  }
+
+  /** Kafka reports a log that it could not load as a failure of the directory, asynchronously. */
+  boolean canOpenLogs() {
+    return !hasFailed && !logDirFailureChannel().hasOfflineLogDir(config().metadataLogDir());
   }
 
   @Override

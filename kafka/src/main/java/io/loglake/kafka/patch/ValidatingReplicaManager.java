@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.StampedLock;
 import kafka.cluster.Partition;
-import kafka.server.BrokerServer;
 import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicIdPartition;
@@ -69,6 +68,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
   private final StampedLock repairLock = new StampedLock();
 
   private final RetriedBatches retriedBatches = new RetriedBatches();
+  private final MarkerRetainingBroker broker;
   private final LogWitness witness;
   private final LogValidator logValidator;
   private final CountDownLatch shutdownRequest = new CountDownLatch(1);
@@ -80,7 +80,10 @@ public final class ValidatingReplicaManager extends ReplicaManager {
 
   /** Takes over the threads of {@code original}, which must not have been used. */
   ValidatingReplicaManager(
-      BrokerServer broker, ReplicaManager original, LogWitness witness, LogValidator logValidator) {
+      MarkerRetainingBroker broker,
+      ReplicaManager original,
+      LogWitness witness,
+      LogValidator logValidator) {
     // The superclass constructor calls createReplicaFetcherManager.
     this.witness = witness;
     super(
@@ -105,6 +108,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
         getTransactionManager(original),
         original.directoryEventHandler(),
         original.defaultActionQueue());
+    this.broker = broker;
     this.logValidator = logValidator;
   }
 
@@ -161,6 +165,10 @@ public final class ValidatingReplicaManager extends ReplicaManager {
 
   @Override
   public void applyDelta(TopicsDelta delta, MetadataImage image) {
+    if (!broker.canOpenLogs()) {
+      // Kafka would open a log whose recovery failed as if it had been closed cleanly.
+      return;
+    }
     for (TopicPartition deleted : delta.localChanges(localBrokerId()).deletes()) {
       Option<UnifiedLog> log = localLog(deleted);
       if (log.isDefined()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
+import io.loglake.kafka.patch.LogLoaderPatch;
 import io.loglake.rpc.NettyRpcClient;
 import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcOptions;
@@ -69,6 +70,8 @@ class LogWitnessTest {
   }
 
   private static UnifiedLog createLog(Path logPath) throws IOException {
+    // Later tests in this process start Kafka nodes.
+    LogLoaderPatch.install();
     UnifiedLog log =
         UnifiedLog.create(
             logPath.resolve("events-0").toFile(),
