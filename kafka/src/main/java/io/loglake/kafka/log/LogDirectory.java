@@ -293,14 +293,12 @@ public final class LogDirectory {
                   .handle((start, failure) -> failure == null ? start.offset() : 0)
                   .toCompletableFuture());
       Path directory = getPartitionPath(partition);
-      List<Path> segments = SegmentFiles.listSegments(directory);
-      for (int index = 0; index < segments.size(); index++) {
-        if (SegmentFiles.getBaseOffset(segments.get(index)) < startOffset
-            && (index + 1 < segments.size()
-                ? SegmentFiles.getBaseOffset(segments.get(index + 1)) <= startOffset
-                : SegmentFiles.readLogEnd(directory).nextOffset() < startOffset)) {
-          Files.delete(segments.get(index));
-        }
+      Long firstKeptOffset =
+          SegmentFiles.readLogEnd(directory).nextOffset() < startOffset
+              ? Long.valueOf(startOffset)
+              : SegmentFiles.indexSegments(directory).floorKey(startOffset);
+      if (firstKeptOffset != null) {
+        SegmentFiles.deleteSegmentsBefore(directory, firstKeptOffset);
       }
     }
   }

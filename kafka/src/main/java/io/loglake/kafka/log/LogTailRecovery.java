@@ -11,7 +11,6 @@ import io.loglake.rpc.RpcServer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -119,21 +118,14 @@ public final class LogTailRecovery {
     Path directory = logDirectory.getPartitionPath(partition);
     List<Path> segments = SegmentFiles.listSegments(directory);
     SegmentFiles.BatchEnd end = SegmentFiles.readLogEnd(directory);
-    TailRequest request =
-        new TailRequest(
-            partition.topic(),
-            partition.partition(),
-            SegmentFiles.readPartitionMetadata(directory),
-            end.leaderEpoch(),
-            end.nextOffset(),
-            includesInSync);
     byte[] batches =
-        Futures.await(
-            rpcClient.call(peer.rpcAddress(), READ_LOG_TAIL, Json.encode(request), CALL_TIMEOUT));
+        fetchBatches(peer, partition, end.leaderEpoch(), end.nextOffset(), includesInSync);
     if (batches.length == 0) {
       return false;
     }
     logDirectory.markAsCrashed();
+    // A later snapshot describes batches that this log has lost, which need not be the copied ones.
+    SegmentFiles.deleteSnapshots(directory, offset -> offset > end.nextOffset());
     if (!segments.isEmpty()) {
       // Kafka would discard everything after a batch that was written in part.
       SegmentFiles.truncateLog(segments.getLast(), end.position());
@@ -145,14 +137,32 @@ public final class LogTailRecovery {
                 .filter(entry -> entry.startOffset() < end.nextOffset())
                 .toList());
     long baseOffset = ByteBuffer.wrap(batches).getLong();
-    DurableFiles.writeFile(LogFileUtils.logFile(directory.toFile(), baseOffset).toPath(), batches);
     if (baseOffset > end.nextOffset()) {
-      // The offsets below baseOffset were trimmed.
-      for (Path segment : SegmentFiles.indexSegments(directory).headMap(baseOffset).values()) {
-        Files.delete(segment);
-      }
+      // The offsets below baseOffset were trimmed. A crash must not leave a log with a gap.
+      SegmentFiles.deleteSegmentsBefore(directory, baseOffset);
     }
+    DurableFiles.writeFile(LogFileUtils.logFile(directory.toFile(), baseOffset).toPath(), batches);
     return true;
+  }
+
+  /** {@code leaderEpoch} is that of the batch before {@code nextOffset}, or -1 to match any. */
+  private byte[] fetchBatches(
+      KafkaRegistry.Broker peer,
+      TopicPartition partition,
+      int leaderEpoch,
+      long nextOffset,
+      boolean includesInSync)
+      throws IOException {
+    TailRequest request =
+        new TailRequest(
+            partition.topic(),
+            partition.partition(),
+            SegmentFiles.readPartitionMetadata(logDirectory.getPartitionPath(partition)),
+            leaderEpoch,
+            nextOffset,
+            includesInSync);
+    return Futures.await(
+        rpcClient.call(peer.rpcAddress(), READ_LOG_TAIL, Json.encode(request), CALL_TIMEOUT));
   }
 
   /**

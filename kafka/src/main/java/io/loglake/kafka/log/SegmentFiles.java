@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -23,6 +24,8 @@ import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
 import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.ProducerStateManager;
+import org.apache.kafka.storage.internals.log.SnapshotFile;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** Reads a partition's segment files without Kafka, which may be stopped. */
@@ -97,6 +100,30 @@ public final class SegmentFiles {
     Utils.flushDir(directory);
     try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
       channel.truncate(position).force(true);
+    }
+  }
+
+  /** Deletes the producer snapshots whose offset matches {@code isStale}. */
+  static void deleteSnapshots(Path partitionDirectory, LongPredicate isStale) throws IOException {
+    for (SnapshotFile snapshot :
+        ProducerStateManager.listSnapshotFiles(partitionDirectory.toFile())) {
+      if (isStale.test(snapshot.offset)) {
+        snapshot.deleteIfExists();
+        Utils.flushDir(partitionDirectory);
+      }
+    }
+  }
+
+  /**
+   * Deletes the segments and producer snapshots that begin below {@code offset}. Kafka would take
+   * such a snapshot for the producers' state at the new start of the log, although the deleted
+   * batches may have ended its transactions.
+   */
+  static void deleteSegmentsBefore(Path partitionDirectory, long offset) throws IOException {
+    deleteSnapshots(partitionDirectory, snapshotOffset -> snapshotOffset < offset);
+    for (Path segment : indexSegments(partitionDirectory).headMap(offset).values()) {
+      Files.delete(segment);
+      Utils.flushDir(partitionDirectory);
     }
   }
 
