@@ -122,7 +122,7 @@ final class BrokerHealth {
     countCheck(Fault.DISK_STALLED, !hasDiskProgress.getAndSet(false) && isRedundant);
     // An idle controller appends a record twice a second.
     countCheck(Fault.METADATA_STALLED, metadataOffset == lastMetadataOffset && isRedundant);
-    countCheck(Fault.UNREACHABLE, isUnreachable() && isRedundant);
+    countCheck(Fault.UNREACHABLE, isUnreachable(registry) && isRedundant);
     // Both endpoints of a failed link compute the same list, and only the last one stops.
     List<String> endpointIds = listFailedLinkEndpoints(latestRegistry);
     countCheck(
@@ -187,7 +187,8 @@ final class BrokerHealth {
               Short.MAX_VALUE)
           .configureBlocking(false);
       for (int checkCount = 1;
-          isUnreachable() || listFailedLinkEndpoints(registry.get()).contains(context.nodeId());
+          isUnreachable(registry.get())
+              || listFailedLinkEndpoints(registry.get()).contains(context.nodeId());
           checkCount++) {
         if (registry.get() instanceof KafkaRegistry latest && !latest.brokers().contains(self)) {
           // The other nodes can probe only a registered address.
@@ -195,7 +196,8 @@ final class BrokerHealth {
         }
         logWait(
             checkCount,
-            (isUnreachable() ? Fault.UNREACHABLE : Fault.PARTIAL_NETWORK_PARTITION).description);
+            (isUnreachable(registry.get()) ? Fault.UNREACHABLE : Fault.PARTIAL_NETWORK_PARTITION)
+                .description);
         Thread.sleep(checkInterval);
         for (var connection = listener.accept();
             connection != null;
@@ -223,14 +225,9 @@ final class BrokerHealth {
             >= registry.brokers().size() - 1;
   }
 
-  /** One peer's report may be due to that peer's own network. */
-  private boolean isUnreachable() {
-    List<KafkaPeers.Status> statuses = List.copyOf(peers.getStatuses().values());
-    long reportCount =
-        statuses.stream()
-            .filter(peer -> peer.unreachableNodeIds().contains(context.nodeId()))
-            .count();
-    return reportCount >= 2 && 2 * reportCount > statuses.size();
+  private boolean isUnreachable(@Nullable KafkaRegistry registry) {
+    return registry != null
+        && NetworkPartitions.isUnreachable(context.nodeId(), registry, peers.getStatuses());
   }
 
   /** Returns no node if the cluster needs this one. */

@@ -1,13 +1,43 @@
 package io.loglake.kafka;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.loglake.ingest.KafkaRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Finds the Kafka nodes without which the others and the writers are fully connected. */
 final class NetworkPartitions {
   private NetworkPartitions() {}
+
+  /**
+   * Returns whether most peers, or most controllers, cannot connect to {@code nodeId}. A report may
+   * be due to the reporter's own network, so one never suffices, and a peer that cannot connect to
+   * a controller majority does not count.
+   */
+  static boolean isUnreachable(
+      String nodeId, KafkaRegistry registry, Map<String, KafkaPeers.Status> peerStatuses) {
+    Set<String> controllerIds =
+        registry.brokers().stream()
+            .limit(registry.controllerCount())
+            .map(KafkaRegistry.Broker::nodeId)
+            .collect(Collectors.toSet());
+    Map<String, KafkaPeers.Status> connectedPeers =
+        Maps.filterValues(
+            peerStatuses,
+            status ->
+                2 * Sets.difference(controllerIds, status.unreachableNodeIds()).size()
+                    > controllerIds.size());
+    Set<String> reporterIds =
+        Maps.filterValues(connectedPeers, status -> status.unreachableNodeIds().contains(nodeId))
+            .keySet();
+    return reporterIds.size() >= 2
+        && (2 * reporterIds.size() > connectedPeers.size()
+            || 2 * Sets.intersection(reporterIds, controllerIds).size() > controllerIds.size());
+  }
 
   /**
    * Returns the nodes that are an endpoint of every failed link, in the order of {@code registry}.

@@ -132,6 +132,25 @@ class PartialCutTest {
     assertThat(runChecks(100)).containsExactly("a");
   }
 
+  /** Nodes a, d and e form a zone. They stop once they receive no metadata. */
+  @Test
+  void stopsNoHealthyNodeIfALargeZoneCannotOpenConnections() {
+    nodeIds = List.of("a", "b", "c", "d", "e");
+    Set<String> otherZones = Set.of("b", "c");
+    startNodes(Map.of("a", otherZones, "d", otherZones, "e", otherZones), Set.of());
+
+    assertThat(runChecks(100)).isEmpty();
+  }
+
+  @Test
+  void stopsALargeZoneThatAcceptsNoConnections() {
+    nodeIds = List.of("a", "b", "c", "d", "e");
+    Set<String> zone = Set.of("a", "d", "e");
+    startNodes(Map.of("b", zone, "c", zone), Set.of());
+
+    assertThat(runChecks(100)).isEqualTo(zone);
+  }
+
   @Test
   void keepsTheOnlyInSyncReplicaRunning() {
     startNodes(Map.of("a", Set.of("b")), Set.of());
