@@ -11,11 +11,13 @@ import io.loglake.kafka.log.SegmentFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import org.apache.kafka.common.TopicIdPartition;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.internals.Topic;
@@ -26,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * Compares a disk with those of all other nodes before Kafka starts, if neither its {@link
  * DiskGeneration} nor its {@link LogWitness} excludes a rollback. Fewer nodes do not suffice: the
  * in-sync sets that would show which ones hold every record may have been rolled back too. Only
- * {@link StoppedPeers} may be absent.
+ * {@link StoppedPeers} may be absent, and brokers that are not among three controllers, because the
+ * controllers together have the true sets.
  */
 final class DiskVerification {
   private static final Logger LOG = LoggerFactory.getLogger(DiskVerification.class);
@@ -63,16 +66,26 @@ final class DiskVerification {
     while (registry.brokers().size() > 1) {
       Map<KafkaRegistry.Broker, LogDirectory.LogEnd> metadataEnds =
           recovery.fetchMetadataLogEnds(registry, 0);
-      Set<String> coveredNodeIds = new HashSet<>(stoppedNodeIds);
-      coveredNodeIds.add(nodeId);
-      metadataEnds.keySet().forEach(peer -> coveredNodeIds.add(peer.nodeId()));
+      Set<Integer> absentIds =
+          registry.brokers().stream()
+              .map(KafkaRegistry.Broker::nodeId)
+              .filter(id -> !id.equals(nodeId) && !stoppedNodeIds.contains(id))
+              .map(registry::findBrokerId)
+              .collect(Collectors.toCollection(HashSet::new));
+      List<Integer> peerIds =
+          metadataEnds.keySet().stream().map(peer -> registry.findBrokerId(peer.nodeId())).toList();
+      peerIds.forEach(absentIds::remove);
       try {
-        if (acceptsDataLoss || coveredNodeIds.size() >= registry.brokers().size()) {
+        if (acceptsDataLoss || absentIds.stream().allMatch(id -> isOnlyObserver(registry, id))) {
           if (registry.isOnlyController(nodeId) && isMetadataBehind(metadataEnds.values())) {
             return false;
           }
           logDirectory.copyLatestMetadataLog(metadataEnds);
-          return copyPartitions(metadataEnds.keySet(), registry);
+          logDirectory.createAssignedPartitions(registry.findBrokerId(nodeId));
+          Optional<InSyncHistory> history = readHistory();
+          if (acceptsDataLoss || canSkipBrokers(absentIds, peerIds, registry, history)) {
+            return copyPartitions(metadataEnds.keySet(), registry, history);
+          }
         }
         LOG.warn(
             "Waiting for all Kafka nodes, because this node cannot prove that its disk is current (see kafka.accept_data_loss)");
@@ -92,30 +105,45 @@ final class DiskVerification {
     return peerEnds.stream().anyMatch(end -> LogDirectory.LogEnd.ORDER.compare(end, localEnd) > 0);
   }
 
+  /** A node that is not among three controllers has no part in committing metadata. */
+  private static boolean isOnlyObserver(KafkaRegistry registry, int brokerId) {
+    return registry.controllerCount() > 1 && brokerId > registry.controllerCount();
+  }
+
+  /**
+   * Returns whether one of {@code peerIds} has each acknowledged record that this node shares with
+   * one of {@code absentIds}.
+   */
+  private boolean canSkipBrokers(
+      Set<Integer> absentIds,
+      List<Integer> peerIds,
+      KafkaRegistry registry,
+      Optional<InSyncHistory> history)
+      throws IOException {
+    if (absentIds.isEmpty() || history.isEmpty()) {
+      return absentIds.isEmpty();
+    }
+    return SegmentFiles.listPartitions(logDirectory.getPath()).stream()
+        .map(logDirectory::readPartitionId)
+        .flatMap(partition -> history.get().findLastWritableState(partition).stream())
+        .map(InSyncHistory.State::inSyncIds)
+        .filter(inSyncIds -> inSyncIds.contains(registry.findBrokerId(nodeId)))
+        .allMatch(
+            inSyncIds ->
+                Collections.disjoint(inSyncIds, absentIds)
+                    || !Collections.disjoint(inSyncIds, peerIds));
+  }
+
   /**
    * Returns false if the disk is too full, or if a peer may have an acknowledged record that does
    * not continue the local log.
    */
-  private boolean copyPartitions(Set<KafkaRegistry.Broker> peers, KafkaRegistry registry)
+  private boolean copyPartitions(
+      Set<KafkaRegistry.Broker> peers, KafkaRegistry registry, Optional<InSyncHistory> history)
       throws IOException {
-    int brokerId = registry.findBrokerId(nodeId);
-    logDirectory.createAssignedPartitions(brokerId);
     for (TopicPartition partition : SegmentFiles.listPartitions(logDirectory.getPath())) {
-      // After the uncommitted tail of an earlier leader, no later tail would continue the log.
-      for (var entry :
-          peers.stream()
-              .map(peer -> Map.entry(peer, logDirectory.fetchLogEnd(peer, partition)))
-              .sorted(Map.Entry.comparingByValue(LogDirectory.LogEnd.ORDER.reversed()))
-              .toList()) {
-        KafkaRegistry.Broker peer = entry.getKey();
-        LogDirectory.LogEnd peerEnd = entry.getValue();
-        if (!tailRecovery.copyWholeTail(
-                peer, partition, peerEnd.nextOffset(), disk::isReserveExhausted)
-            || (lacksLeaderEpoch(partition, peerEnd.leaderEpoch())
-                && wereLastInSync(
-                    partition, List.of(brokerId, registry.findBrokerId(peer.nodeId()))))) {
-          return false;
-        }
+      if (!copyPartition(partition, peers, registry, history)) {
+        return false;
       }
     }
     var unreachedEnds = witness.findUnreachedEnds();
@@ -136,21 +164,55 @@ final class DiskVerification {
     return localEpoch >= 0 && localEpoch < leaderEpoch;
   }
 
-  /**
-   * Returns whether the last writable in-sync set may hold all of {@code brokerIds}. Outside that
-   * set, a diverged log is normal after a crash, and Kafka does not elect it.
-   */
-  private boolean wereLastInSync(TopicPartition partition, List<Integer> brokerIds)
+  private boolean copyPartition(
+      TopicPartition partition,
+      Set<KafkaRegistry.Broker> peers,
+      KafkaRegistry registry,
+      Optional<InSyncHistory> history)
       throws IOException {
+    Optional<InSyncHistory.State> state =
+        history.flatMap(
+            sets -> sets.findLastWritableState(logDirectory.readPartitionId(partition)));
+    int requiredEpoch = -1;
+    // After the uncommitted tail of an earlier leader, no later tail would continue the log.
+    for (var entry :
+        peers.stream()
+            .map(peer -> Map.entry(peer, logDirectory.fetchLogEnd(peer, partition)))
+            .sorted(Map.Entry.comparingByValue(LogDirectory.LogEnd.ORDER.reversed()))
+            .toList()) {
+      KafkaRegistry.Broker peer = entry.getKey();
+      LogDirectory.LogEnd peerEnd = entry.getValue();
+      List<Integer> brokerIds =
+          List.of(registry.findBrokerId(nodeId), registry.findBrokerId(peer.nodeId()));
+      // Outside the set, a diverged log is normal after a crash, and Kafka does not elect it.
+      if (history.isEmpty()
+          || state.filter(last -> last.inSyncIds().containsAll(brokerIds)).isPresent()) {
+        requiredEpoch = Math.max(requiredEpoch, peerEnd.leaderEpoch());
+        // A log of the last writable epoch has every committed record up to its end. A log of an
+        // earlier one may not, because a leader also commits the records of earlier epochs.
+        if (lacksLeaderEpoch(partition, peerEnd.leaderEpoch())
+            && state.filter(last -> last.maxLeaderEpoch() <= peerEnd.leaderEpoch()).isPresent()) {
+          tailRecovery.truncateDivergedTail(peer, partition, peerEnd);
+        }
+      }
+      if (!tailRecovery.copyWholeTail(
+          peer, partition, peerEnd.nextOffset(), disk::isReserveExhausted)) {
+        return false;
+      }
+    }
+    return !lacksLeaderEpoch(partition, requiredEpoch);
+  }
+
+  /** Returns no history if the metadata log is corrupt. */
+  private Optional<InSyncHistory> readHistory() throws IOException {
     try {
-      return InSyncHistory.findLastWritableSet(
+      return Optional.of(
+          InSyncHistory.readHistory(
               logDirectory.getPartitionPath(Topic.CLUSTER_METADATA_TOPIC_PARTITION),
               Long.MAX_VALUE,
-              new TopicIdPartition(logDirectory.readPartitionId(partition).topicId(), partition),
-              BrokerProperties.MIN_IN_SYNC_COUNT)
-          .containsAll(brokerIds);
+              BrokerProperties.MIN_IN_SYNC_COUNT));
     } catch (CorruptRecordException _) {
-      return true;
+      return Optional.empty();
     }
   }
 }

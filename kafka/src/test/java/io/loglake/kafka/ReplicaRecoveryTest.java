@@ -253,7 +253,7 @@ class ReplicaRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("B7")
+  @ExpectedFailure(value = "B7", message = "to be completed within")
   void startsARebootedNodeWhileAnotherStaysDown() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
       cluster.startControllers();

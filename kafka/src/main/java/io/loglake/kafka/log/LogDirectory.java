@@ -43,6 +43,8 @@ import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
 import org.apache.kafka.storage.internals.checkpoint.PartitionMetadataFile;
 import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.LogManager;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /** Kafka's log directory, and the calls with which other nodes read it during recovery. */
@@ -54,6 +56,7 @@ public final class LogDirectory {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration LOG_END_TIMEOUT = Duration.ofSeconds(15);
   private static final String CLEAN_SHUTDOWN_FILE = ".kafka_cleanshutdown";
+  private static final String HIGH_WATERMARK_FILE = "replication-offset-checkpoint";
   private static final String IDENTITY_FILE = "meta.properties";
   private static final String ARCHIVE_PREFIX = "unused-log-";
   private static final String METADATA_PARTITION = "__cluster_metadata-0";
@@ -99,7 +102,7 @@ public final class LogDirectory {
     }
 
     /** Returns -1 if the epoch is unknown. */
-    private int findEpoch(long offset) {
+    int findEpoch(long offset) {
       return Objects.requireNonNullElse(epochStarts, List.<EpochEntry>of()).stream()
           .filter(entry -> entry.startOffset() <= offset)
           .mapToInt(EpochEntry::epoch)
@@ -236,7 +239,10 @@ public final class LogDirectory {
         file.exists() ? file.read().topicId() : Uuid.ZERO_UUID, partition.partition());
   }
 
-  /** Creates the missing directories of the partitions that the metadata log gives this broker. */
+  /**
+   * Creates the missing directories of the partitions that the metadata log gives this broker, also
+   * in place of those of a deleted topic with the same name.
+   */
   public void createAssignedPartitions(int brokerId) throws IOException {
     Map<Uuid, String> topicNames = new HashMap<>();
     for (TopicPartition partition : SegmentFiles.listPartitions(path)) {
@@ -246,6 +252,9 @@ public final class LogDirectory {
         MetadataSegments.listAssignedPartitions(
             path.resolve(METADATA_PARTITION), brokerId, topicNames)) {
       PartitionMetadataFile file = openPartitionMetadata(partition.topicPartition());
+      if (file.exists() && !file.read().topicId().equals(partition.topicId())) {
+        markAsStray(partition.topicPartition());
+      }
       if (!file.exists()) {
         Files.createDirectories(getPartitionPath(partition.topicPartition()));
         file.record(partition.topicId());
@@ -253,6 +262,20 @@ public final class LogDirectory {
       }
     }
     Utils.flushDir(path);
+  }
+
+  /** Renames the directory as Kafka would. Its checkpoints identify a partition only by name. */
+  private void markAsStray(TopicPartition partition) throws IOException {
+    for (String name :
+        List.of(
+            RECOVERY_POINT_FILE,
+            HIGH_WATERMARK_FILE,
+            LogManager.LOG_START_OFFSET_CHECKPOINT_FILE)) {
+      var checkpoint =
+          new OffsetCheckpointFile(path.resolve(name).toFile(), new LogDirFailureChannel(1));
+      checkpoint.write(Maps.filterKeys(checkpoint.read(), key -> !key.equals(partition)));
+    }
+    Files.move(getPartitionPath(partition), path.resolve(UnifiedLog.logStrayDirName(partition)));
   }
 
   private PartitionMetadataFile openPartitionMetadata(TopicPartition partition) {
@@ -303,9 +326,7 @@ public final class LogDirectory {
     }
   }
 
-  /**
-   * Replaces the local metadata log and vote by those of {@code leader}. Kafka must not be running.
-   */
+  /** Replaces the local metadata log by that of {@code leader}. Kafka must not be running. */
   void copyMetadataLog(KafkaRegistry.Broker leader) throws IOException {
     replaceMetadataLog(fetchMetadataLog(leader));
   }
@@ -335,18 +356,7 @@ public final class LogDirectory {
   }
 
   private void replaceMetadataLog(FileSet files) throws IOException {
-    Path directory = path.resolve(METADATA_PARTITION);
-    Utils.delete(directory.toFile());
-    Files.createDirectories(directory);
-    for (Map.Entry<String, byte[]> file : files.contentsByName().entrySet()) {
-      Files.write(
-          directory.resolve(Path.of(file.getKey()).getFileName()),
-          file.getValue(),
-          java.nio.file.StandardOpenOption.CREATE_NEW,
-          java.nio.file.StandardOpenOption.SYNC);
-    }
-    Utils.flushDir(directory);
-    Utils.flushDir(path);
+    MetadataLogReplacement.replaceLog(path.resolve(METADATA_PARTITION), files.contentsByName());
   }
 
   /**
@@ -396,7 +406,7 @@ public final class LogDirectory {
 
   /** Returns the value that Kafka stores every five seconds, or 0 if it is unknown. */
   private long readHighWatermark(TopicPartition partition) throws IOException {
-    Path file = path.resolve("replication-offset-checkpoint");
+    Path file = path.resolve(HIGH_WATERMARK_FILE);
     try {
       return Files.exists(file)
           ? new OffsetCheckpointFile(file.toFile(), new LogDirFailureChannel(1))

@@ -17,10 +17,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,6 +113,63 @@ public final class LogTailRecovery {
       }
       LOG.info("Extended the log of {} from node {}", partition, peer.nodeId());
     }
+    return true;
+  }
+
+  /**
+   * Removes the batches from the first offset at which {@code peer} has one of another leader
+   * epoch, unless they are below the high watermark. The caller must know that they are not
+   * committed.
+   */
+  public void truncateDivergedTail(
+      KafkaRegistry.Broker peer, TopicPartition partition, LogDirectory.LogEnd peerEnd)
+      throws IOException {
+    LogDirectory.LogEnd localEnd = logDirectory.readLogEnd(partition);
+    // Two logs diverge where one of them begins an epoch.
+    for (long offset :
+        Stream.of(localEnd, peerEnd)
+            .flatMap(end -> Stream.ofNullable(end.epochStarts()).flatMap(List::stream))
+            .map(EpochEntry::startOffset)
+            .filter(start -> start >= localEnd.highWatermark() && start < localEnd.nextOffset())
+            .filter(start -> localEnd.findEpoch(start) != peerEnd.findEpoch(start))
+            .collect(Collectors.toCollection(TreeSet::new))) {
+      // The epoch checkpoints may be stale, so the batches decide.
+      ByteBuffer batches = ByteBuffer.wrap(fetchBatches(peer, partition, -1, offset, true));
+      if (SegmentValidator.parseValidBatch(batches) instanceof RecordBatch peerBatch
+          && peerBatch.baseOffset() == offset
+          && truncateIfDifferent(partition, peerBatch)) {
+        LOG.warn(
+            "Removed the uncommitted records of {} from offset {}, where node {} has others",
+            partition,
+            offset,
+            peer.nodeId());
+        return;
+      }
+    }
+  }
+
+  private boolean truncateIfDifferent(TopicPartition partition, RecordBatch peerBatch)
+      throws IOException {
+    long offset = peerBatch.baseOffset();
+    Path directory = logDirectory.getPartitionPath(partition);
+    Map.Entry<Long, Path> segment = SegmentFiles.indexSegments(directory).floorEntry(offset);
+    if (segment == null) {
+      return false;
+    }
+    Optional<Long> position =
+        segment.getKey() == offset
+            ? Optional.of(0L)
+            : SegmentFiles.findBatchEnd(segment.getValue(), 0, end -> end.nextOffset() >= offset)
+                .filter(end -> end.nextOffset() == offset)
+                .map(SegmentFiles.BatchEnd::position);
+    if (position.isEmpty()
+        || SegmentFiles.findBatchEnd(segment.getValue(), position.get(), _ -> true)
+            .filter(end -> end.leaderEpoch() != peerBatch.partitionLeaderEpoch())
+            .isEmpty()) {
+      return false;
+    }
+    logDirectory.markAsCrashed();
+    SegmentFiles.truncateLog(segment.getValue(), position.get());
     return true;
   }
 

@@ -20,6 +20,7 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.metadata.MetadataRecordSerde;
+import org.apache.kafka.snapshot.Snapshots;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,15 +32,39 @@ final class MetadataSegments {
 
   private MetadataSegments() {}
 
-  /** Visits the records through {@code lastOffset}. Throws at a corrupt batch. */
-  static void visitRecords(Path directory, long lastOffset, Consumer<ApiMessage> visitor)
+  /**
+   * Visits the records through {@code lastOffset}, and at its position among them those of the last
+   * snapshot. Throws at a corrupt batch.
+   */
+  static void visitRecordsAndSnapshot(Path directory, long lastOffset, Consumer<ApiMessage> visitor)
       throws IOException {
-    for (Path segment : SegmentFiles.listSegments(directory)) {
-      FileRecords records = FileRecords.open(segment.toFile(), false);
+    List<Path> segments = SegmentFiles.listSegments(directory);
+    long nextOffset = 0;
+    for (Path snapshot : SegmentFiles.listFiles(directory, "[\\d-]+\\.checkpoint").reversed()) {
+      long endOffset = Snapshots.parse(snapshot).orElseThrow().snapshotId().offset();
+      if (endOffset - 1 <= lastOffset) {
+        visitRecords(segments, 0, endOffset - 1, visitor);
+        visitRecords(List.of(snapshot), 0, Long.MAX_VALUE, visitor);
+        nextOffset = endOffset;
+        break;
+      }
+    }
+    visitRecords(segments, nextOffset, lastOffset, visitor);
+  }
+
+  /** Visits the batches that begin between the offsets, inclusively. Throws at a corrupt one. */
+  private static void visitRecords(
+      List<Path> files, long firstOffset, long lastOffset, Consumer<ApiMessage> visitor)
+      throws IOException {
+    for (Path file : files) {
+      FileRecords records = FileRecords.open(file.toFile(), false);
       try {
         for (var batch : records.batches()) {
           if (batch.baseOffset() > lastOffset) {
             return;
+          }
+          if (batch.baseOffset() < firstOffset) {
+            continue;
           }
           batch.ensureValid();
           if (batch.isControlBatch()) {
@@ -70,7 +95,8 @@ final class MetadataSegments {
     Map<PartitionId, List<Integer>> replicaIds = new HashMap<>();
     try {
       visitRecords(
-          directory,
+          SegmentFiles.listSegments(directory),
+          0,
           Long.MAX_VALUE,
           message -> {
             switch (message) {

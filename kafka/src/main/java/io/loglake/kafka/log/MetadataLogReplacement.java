@@ -1,0 +1,78 @@
+package io.loglake.kafka.log;
+
+import io.loglake.core.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.raft.ElectionState;
+import org.apache.kafka.raft.FileQuorumStateStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Replaces the files of a metadata log by those of another node, while Kafka is stopped. */
+final class MetadataLogReplacement {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataLogReplacement.class);
+  private static final Comparator<ElectionState> ELECTION_ORDER =
+      Comparator.comparingInt(ElectionState::epoch).thenComparing(ElectionState::hasVoted);
+
+  private MetadataLogReplacement() {}
+
+  /**
+   * A failed write leaves the local log unchanged. The local election state stays unless the other
+   * node's is later, because a controller that forgot its vote could vote twice in one epoch.
+   */
+  static void replaceLog(Path directory, Map<String, byte[]> contentsByName) throws IOException {
+    // Kafka takes every directory beside the metadata log for a partition.
+    Path logDirectory = Objects.requireNonNull(directory.getParent());
+    Path workDirectory = logDirectory.resolveSibling("metadata-replacement");
+    Path copy = workDirectory.resolve("new");
+    Utils.delete(copy.toFile());
+    try {
+      Files.createDirectories(copy);
+      for (Map.Entry<String, byte[]> file : contentsByName.entrySet()) {
+        DurableFiles.writeFile(copy.resolve(Path.of(file.getKey()).getFileName()), file.getValue());
+      }
+      Path previous = workDirectory.resolve("previous");
+      // A crash between the two renames leaves the local files in the previous directory.
+      keepLaterElectionState(previous, copy);
+      keepLaterElectionState(directory, copy);
+      if (Files.exists(directory)) {
+        Utils.delete(previous.toFile());
+        Files.move(directory, previous);
+      }
+      Files.move(copy, directory);
+    } finally {
+      Utils.delete(copy.toFile());
+    }
+    Utils.flushDir(logDirectory);
+    Utils.delete(workDirectory.toFile());
+  }
+
+  private static void keepLaterElectionState(Path source, Path target) throws IOException {
+    if (readElectionState(source).orElse(null) instanceof ElectionState state
+        && readElectionState(target)
+            .filter(other -> ELECTION_ORDER.compare(other, state) > 0)
+            .isEmpty()) {
+      DurableFiles.writeFile(getStateFile(target), Files.readAllBytes(getStateFile(source)));
+    }
+  }
+
+  private static Optional<ElectionState> readElectionState(Path directory) {
+    try {
+      return new FileQuorumStateStore(getStateFile(directory).toFile()).readElectionState();
+    } catch (UncheckedIOException exception) {
+      LOG.warn("Ignoring the unreadable election state in {}", directory, exception);
+      return Optional.empty();
+    }
+  }
+
+  private static Path getStateFile(Path directory) {
+    return directory.resolve(FileQuorumStateStore.DEFAULT_FILE_NAME);
+  }
+}
