@@ -35,5 +35,5 @@ The trigger is a guess: `Peer.isPersistentlyDegraded` after a few late replies, 
 - **KZ1: two of the three Kafka controllers were in the lost zone.** The first three nodes to register become controllers, whatever their zones. No leader could be elected, and producers got almost no acknowledgement until the zone was back.
   Earlier clusters had one Kafka node a zone, which hid this.
 - **KZ2: the topic then held more records than were produced.** When acknowledgements resumed, brokers refused batches whose sequence numbers they already had (`OutOfOrderSequenceException`: 1,817,121 against 1,818,567).
-  That partition's offsets were afterwards ahead by exactly those 1,447 records, so the idempotent producer evidently sent them again under a new epoch. Why the broker no longer knew the batches is open; it remembers five for each producer.
-  Check whether unmodified Kafka does the same. All 240 sampled answers equalled the oracle, which maps offsets to records; why no late sample shows the repeated ones was not examined.
+  That partition's offsets were afterwards ahead by exactly those 1,447 records, so the idempotent producer evidently sent them again under a new epoch. Unmodified Kafka does the same; [KZ2](../bugs/bug-KZ2-old-retry-stored-twice.md) has the cause and the fix.
+  All 240 sampled answers equalled the oracle, which maps offsets to records; why no late sample shows the repeated ones was not examined.
