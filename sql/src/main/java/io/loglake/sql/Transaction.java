@@ -238,7 +238,6 @@ final class Transaction {
    */
   private String endTransaction(boolean requestsRollback) {
     boolean isAborted = hasFailed;
-    releaseSnapshot();
     hasRunQuery = false;
     hasUnusedLocalValue = false;
     savepoints.clear();
@@ -256,6 +255,8 @@ final class Transaction {
         isCommitted = true;
       }
     } finally {
+      // The commit's preconditions need the history since the snapshot.
+      releaseSnapshot();
       changes.truncateEntries(0);
       writeSnapshotId = OptionalLong.empty();
       firstSnapshot = null;

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.config.Settings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,21 @@ final class TransactionBindingTest {
     fixture.queryRows("CREATE OR REPLACE VIEW v AS SELECT 2 AS n");
 
     assertThat(queryRows(idleSession, "TABLE v")).containsExactly("1");
+  }
+
+  @Test
+  void holdsItsSnapshotUntilItsCommitHasEnded() {
+    InterceptedCatalog catalog = new InterceptedCatalog(fixture.catalog);
+    SqlService service = new SqlService(catalog.proxy, fixture, fixture.store, Settings.DEFAULTS);
+    List<Integer> openSnapshotCounts = new ArrayList<>();
+    service.attachWriteCommitter((_, _, _) -> openSnapshotCounts.add(catalog.openSnapshots.size()));
+
+    executeScript(
+        service.openSession("admin", Map.of()),
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; TRUNCATE t; COMMIT");
+
+    assertThat(openSnapshotCounts).containsExactly(1);
+    assertThat(catalog.openSnapshots).isEmpty();
   }
 
   @Test
