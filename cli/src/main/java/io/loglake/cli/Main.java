@@ -60,10 +60,7 @@ public final class Main {
   public static CommandLine createCommandLine() {
     CommandLine root = new CommandLine(new Main());
     ServiceLoader.load(CommandPlugin.class).forEach(root::addSubcommand);
-    return root.setCaseInsensitiveEnumValuesAllowed(true)
-        .setExpandAtFiles(false)
-        .registerConverter(Duration.class, text -> convertValue(Units::parseDuration, text))
-        .registerConverter(SettingArgument.class, SettingArgument::parseArgument)
+    return configureParser(root)
         .setParameterExceptionHandler(
             (exception, _) -> {
               printFailure(
@@ -102,5 +99,14 @@ public final class Main {
     commandLine
         .getErr()
         .println(NodeProcess.FAILURE_PREFIX + message.replaceAll("\\s*\\R\\s*", "; "));
+  }
+
+  /** {@link ServerJvmOptions} must accept the same arguments as the command that follows it. */
+  static CommandLine configureParser(CommandLine parser) {
+    return parser
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .registerConverter(Duration.class, text -> convertValue(Units::parseDuration, text))
+        .registerConverter(SettingArgument.class, SettingArgument::parseArgument);
   }
 }

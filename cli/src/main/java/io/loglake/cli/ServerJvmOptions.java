@@ -14,18 +14,18 @@ public final class ServerJvmOptions {
   private ServerJvmOptions() {}
 
   public static void main(String[] arguments) {
+    System.out.print(
+        "\nloglake-jvm-options: " + String.join(" ", computeOptions(arguments)) + "\n");
+  }
+
+  static List<String> computeOptions(String... arguments) {
     ServerCommand command = new ServerCommand();
-    List<String> options;
     try {
-      new CommandLine(command)
-          .setCaseInsensitiveEnumValuesAllowed(true)
-          .setExpandAtFiles(false)
+      Main.configureParser(new CommandLine(command))
           .parseArgs(Arrays.copyOfRange(arguments, 1, arguments.length));
-      options =
-          ResourcePlan.create(command.getRoles(), command.loadSettings()).getServerJvmOptions();
+      return ResourcePlan.create(command.getRoles(), command.loadSettings()).getServerJvmOptions();
     } catch (CommandLine.ParameterException | LogLakeException reportedByMain) {
-      options = List.of();
+      return List.of();
     }
-    System.out.print("\nloglake-jvm-options: " + String.join(" ", options) + "\n");
   }
 }
