@@ -102,6 +102,7 @@ final class ImportCommand implements Callable<Integer> {
     ImportOptions options = createOptions();
     try (ClusterConnection connection = location.connect();
         SourceTopics topics = new SourceTopics(connection.getSettings(), connection.getCatalog())) {
+      connection.checkObjectStore();
       FileImporter.Result result =
           new FileImporter(
                   connection.getCatalog(),

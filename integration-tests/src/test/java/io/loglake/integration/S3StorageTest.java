@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.cluster.Role;
@@ -15,6 +16,9 @@ import io.loglake.s3.S3ObjectStore;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.PortRange;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -47,6 +51,7 @@ class S3StorageTest {
   static void startMinio(@TempDir Path directory) throws IOException {
     Files.createDirectories(directory.resolve("data/logs"));
     Files.createDirectories(directory.resolve("data/restore"));
+    Files.createDirectories(directory.resolve("data/checked"));
     ProcessBuilder builder =
         new ProcessBuilder(
                 Programs.findProgram("minio"),
@@ -146,6 +151,68 @@ class S3StorageTest {
   void restoresCatalog() throws IOException, SQLException {
     RestoreScenario.assertRestoresDefinitionsAndRows(
         createOptions().withSetting("s3.bucket", "restore"));
+  }
+
+  @Test
+  void refusesAProcessWithAnotherStore(@TempDir Path directory) throws IOException, SQLException {
+    // Any other server is a store without the cluster's latest claim.
+    HttpServer emptyStore =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    emptyStore.createContext(
+        "/",
+        exchange -> {
+          byte[] listing =
+              "<ListBucketResult><Name>checked</Name><KeyCount>0</KeyCount><IsTruncated>false</IsTruncated></ListBucketResult>"
+                  .getBytes(StandardCharsets.UTF_8);
+          try (exchange) {
+            exchange.sendResponseHeaders(200, listing.length);
+            exchange.getResponseBody().write(listing);
+          }
+        });
+    emptyStore.start();
+    try (TestCluster cluster =
+            TestCluster.start(createOptions().withSetting("s3.bucket", "checked"));
+        PortRange ports = PortRange.reserve()) {
+      cluster.execute("CREATE TABLE imported AS SELECT 1 AS id");
+      String file = Files.writeString(directory.resolve("ids.csv"), "id\n2\n").toString();
+      Path configuration = directory.resolve("loglake.properties");
+      String settings = Files.readString(cluster.getDirectory().resolve("loglake.properties"));
+      String[] importCommand = {"import", "--config=" + configuration, "--table=imported", file};
+      for (String setting :
+          List.of(
+              "s3.bucket=logs",
+              "s3.bucket=",
+              "s3.endpoint=http://127.0.0.1:" + emptyStore.getAddress().getPort())) {
+        Files.writeString(configuration, settings + "\n" + setting);
+        assertRefusesStore(importCommand);
+      }
+      Files.writeString(configuration, settings + "\ns3.bucket=logs");
+      for (String role : List.of("writer", "query", "catalog")) {
+        assertRefusesStore(
+            "server",
+            "--role=" + role,
+            "--config=" + configuration,
+            "--set=node.id=other-" + role,
+            "--set=node.data_dir=" + directory.resolve(role),
+            "--set=rpc.port=" + ports.getBasePort(),
+            "--set=http.port=" + (ports.getBasePort() + 1),
+            "--set=sql.port=" + (ports.getBasePort() + 2));
+      }
+
+      Files.writeString(
+          configuration, settings + "\ns3.endpoint=http://localhost:" + PORTS.getBasePort());
+      Programs.runLogLake(importCommand).requireSuccess();
+      assertThat(cluster.queryRows("SELECT sum(id) FROM imported")).containsExactly("3");
+    } finally {
+      emptyStore.stop(0);
+    }
+  }
+
+  private static void assertRefusesStore(String... arguments) {
+    Programs.Outcome outcome = Programs.runLogLake(arguments);
+    assertThat(outcome.output() + outcome.errorOutput())
+        .contains("is not that of the catalog member");
+    assertThat(outcome.exitCode()).isNotZero();
   }
 
   private static ClusterOptions createOptions() {

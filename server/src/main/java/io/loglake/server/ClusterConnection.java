@@ -68,11 +68,20 @@ public final class ClusterConnection implements AutoCloseable {
     ClusterConnection connection = new ClusterConnection(context, null);
     try {
       connection.catalog.awaitReady(CONNECT_TIMEOUT);
+      // A tool that uses no store may omit the S3 settings.
+      if (S3ObjectStore.isConfigured(settings)) {
+        connection.checkObjectStore();
+      }
       return connection;
     } catch (RuntimeException failure) {
       connection.close();
       throw failure;
     }
+  }
+
+  /** Throws {@code INVALID_CONFIGURATION} unless the catalog has the same object store. */
+  public void checkObjectStore() {
+    new StoreCheck(this).awaitConfirmation(CONNECT_TIMEOUT);
   }
 
   static RpcOptions createRpcOptions(NodeContext context) {

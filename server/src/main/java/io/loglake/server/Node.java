@@ -64,6 +64,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -185,6 +186,7 @@ public final class Node implements AutoCloseable {
     ObjectStore objectStore = connection.getObjectStore();
     addService(connection);
     if (roles.contains(Role.CATALOG)) {
+      new StoreCheck(connection).checkMember(rpcServer);
       Clock clock =
           addService(
                   ClusterClock.start(
@@ -217,6 +219,10 @@ public final class Node implements AutoCloseable {
     addService(catalogClient::close);
     NodeRegistration registration = new NodeRegistration(connection, self);
     registration.waitUntilRegistered();
+    if (!roles.contains(Role.CATALOG)
+        && (roles.contains(Role.WRITER) || roles.contains(Role.QUERY))) {
+      new StoreCheck(connection).awaitConfirmation(ChronoUnit.FOREVER.getDuration());
+    }
     if (blobDisk != null) {
       blobDisk.findPreviousNodeId().ifPresent(registration::removePreviousId);
     }

@@ -15,7 +15,7 @@ public final class ObjectPaths {
   public static final int COMMITTABLE_EPOCH_COUNT = 2;
 
   public static final String BACKUP_PREFIX = ObjectStore.CATALOG_PREFIX + "backups/";
-  static final String CLAIM_PREFIX = ObjectStore.CATALOG_PREFIX + "claims/";
+  public static final String CLAIM_PREFIX = ObjectStore.CATALOG_PREFIX + "claims/";
   private static final Pattern TABLE_OBJECT =
       Pattern.compile("tables/(\\w+)/(\\d{1,18})/(\\d{1,18})-\\w+\\.(?:parquet|manifest)");
 

@@ -1,0 +1,151 @@
+package io.loglake.server;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.catalog.CatalogSettings;
+import io.loglake.catalog.state.ObjectPaths;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
+import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ObjectStore;
+import io.loglake.rpc.RpcMethod;
+import io.loglake.rpc.RpcServer;
+import io.loglake.s3.S3ObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares a process's object store with that of the catalog members. Files that it wrote to
+ * another store would be committed, and no other node could read them.
+ */
+final class StoreCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreCheck.class);
+  private static final RpcMethod DESCRIBE_STORE = new RpcMethod("node.describe_store", false);
+  private static final RpcMethod LIST_CLAIMS = new RpcMethod("node.list_claims", false);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final ClusterConnection connection;
+  private final Location location;
+
+  /** The settings that select a store. Both are empty for the blob service. */
+  private record Location(String bucket, String endpoint) {
+    @Override
+    public String toString() {
+      return bucket.isEmpty()
+          ? "the blob service"
+          : "s3.bucket=%s, s3.endpoint=%s".formatted(bucket, endpoint);
+    }
+  }
+
+  /** {@code location} is null if the member has not answered. */
+  private record Reply(String address, @Nullable Location location) {}
+
+  StoreCheck(ClusterConnection connection) {
+    this.connection = connection;
+    String bucket = connection.getSettings().get(S3ObjectStore.BUCKET);
+    location =
+        new Location(
+            bucket, bucket.isEmpty() ? "" : connection.getSettings().get(S3ObjectStore.ENDPOINT));
+  }
+
+  /**
+   * Checks a catalog member before it starts. It answers first, so that of two members that start
+   * together, at least one sees the other.
+   */
+  void checkMember(RpcServer server) {
+    server.registerHandler(
+        DESCRIBE_STORE, _ -> CompletableFuture.completedFuture(Json.encode(location)));
+    server.registerHandler(LIST_CLAIMS, _ -> listClaims().thenApply(Json::encode));
+    compareWithMembers();
+  }
+
+  /**
+   * Returns once a member has confirmed the store; throws {@code UNAVAILABLE} after the timeout.
+   */
+  void awaitConfirmation(Duration timeout) {
+    long startNanos = System.nanoTime();
+    while (!compareWithMembers()) {
+      String problem = "No catalog member has confirmed the object store: " + location;
+      if (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) >= 0
+          || connection.getCatalog().isClosed()) {
+        throw new LogLakeException(ErrorCode.UNAVAILABLE, problem);
+      }
+      LOG.warn("{}", problem);
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+    }
+  }
+
+  /** Returns false if no member answers. Throws unless most of the answers name this store. */
+  private boolean compareWithMembers() {
+    List<String> addresses = CatalogSettings.getMemberAddresses(connection.getSettings());
+    BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+    for (String address : addresses) {
+      var _ =
+          callMember(address, DESCRIBE_STORE, Location.class)
+              .whenComplete((result, _) -> replies.add(new Reply(address, result)));
+    }
+    int equalCount = 0;
+    List<Reply> differentReplies = new ArrayList<>();
+    for (int count = 0; count < addresses.size() && 2 * equalCount <= addresses.size(); count++) {
+      Reply reply = Uninterruptibles.takeUninterruptibly(replies);
+      if (!(reply.location instanceof Location other)) {
+        continue;
+      }
+      try {
+        if (other.equals(location)
+            || (other.bucket.equals(location.bucket) && hasClaimsOf(reply.address))) {
+          equalCount++;
+        } else {
+          differentReplies.add(reply);
+        }
+      } catch (LogLakeException failure) {
+        LOG.warn("Comparing the object store with that of {} failed", reply.address, failure);
+      }
+    }
+    if (!differentReplies.isEmpty() && differentReplies.size() >= equalCount) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "This process's object store (%s) is not that of the catalog member %s (%s)"
+              .formatted(
+                  location,
+                  differentReplies.getFirst().address,
+                  differentReplies.getFirst().location));
+    }
+    return equalCount > 0;
+  }
+
+  /**
+   * One bucket may have several endpoints. The leader adds a claim every few seconds, so a copy of
+   * the bucket lacks the latest one. The first listing has those that it deletes meanwhile.
+   */
+  private boolean hasClaimsOf(String address) {
+    Set<String> ownPaths = new HashSet<>(Futures.await(listClaims()));
+    List<String> paths = List.of(Futures.await(callMember(address, LIST_CLAIMS, String[].class)));
+    ownPaths.addAll(Futures.await(listClaims()));
+    return ownPaths.containsAll(paths);
+  }
+
+  private CompletableFuture<List<String>> listClaims() {
+    return connection
+        .getObjectStore()
+        .listObjects(ObjectPaths.CLAIM_PREFIX)
+        .thenApply(objects -> objects.stream().map(ObjectStore.ObjectInfo::path).toList());
+  }
+
+  private <T> CompletableFuture<T> callMember(String address, RpcMethod method, Class<T> type) {
+    return connection
+        .getRpcClient()
+        .call(address, method, new byte[0], CALL_TIMEOUT)
+        .thenApply(reply -> Json.decode(reply, type));
+  }
+}
