@@ -109,6 +109,30 @@ class BulkLoadTest {
   }
 
   @Test
+  void readsEscapesAndEndMarkersAsPostgres() {
+    runPython(
+        """
+        connection.execute("CREATE TABLE escaped_rows (note text) WITH (source = 'none')")
+        for options, data, expected in [
+                ("ENCODING 'LATIN1'", b"\\xe9\\\\xc3\\\\251\\n", [("\\xe9\\xe9",)]),
+                ("ENCODING 'WIN1252', NULL E'\\\\u20ac'", b"\\x80\\n\\x80\\x80\\n", [(None,), ("\\u20ac\\u20ac",)]),
+                ("ENCODING 'LATIN1'", b"\\\\xe9\\n", "22021"), ("ENCODING 'WIN1252'", b"\\x81\\n", "22021"),
+                ("FORMAT text", b"a\\\\.b\\n", "22P04"), ("FORMAT text", b"a\\\\.\\n", "22P04"),
+                ("FORMAT text", b"a\\\\\\\\.\\n\\\\.\\n", [("a\\\\.",)]),
+                ("FORMAT csv", b"a\\n\\\\.", [("a",), ("\\\\.",)]), ("FORMAT csv", b"a\\n\\\\.\\n", [("a",)])]:
+            connection.execute("TRUNCATE escaped_rows")
+            try:
+                with connection.cursor().copy(f"COPY escaped_rows FROM STDIN ({options})") as copy:
+                    copy.write(data)
+                actual = query("SELECT note FROM escaped_rows ORDER BY _source_offset")
+            except psycopg.Error as error:
+                actual = error.sqlstate
+            assert actual == expected, (options, data, actual)
+        """,
+        "");
+  }
+
+  @Test
   void copiesNoRowAfterAnErrorAndNamesItsLine() {
     runPython(
         """

@@ -9,6 +9,11 @@ import io.loglake.core.vector.VectorBuilder;
 import io.loglake.format.RowTextLimit;
 import io.loglake.sql.CopySource;
 import io.loglake.sql.parser.PortalCommand;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +30,7 @@ final class CopyDecoder {
   private static final int HEAP_BYTES_PER_BYTE = 6;
 
   private static final int HEAP_BYTES_PER_FIELD = 32;
+  private static final int MAX_UTF8_BYTES_PER_BYTE = 3;
 
   private final PortalCommand.CopyIn options;
   private final CopySource.Target target;
@@ -58,11 +64,44 @@ final class CopyDecoder {
   }
 
   long estimateHeapBytes(CopyBuffer.Chunk chunk) {
-    return (long) HEAP_BYTES_PER_BYTE * chunk.bytes().length
+    return (long) HEAP_BYTES_PER_BYTE
+            * (needsTranscoding() ? MAX_UTF8_BYTES_PER_BYTE : 1)
+            * chunk.bytes().length
         + (long) HEAP_BYTES_PER_FIELD * chunk.rows().size() * (columns.size() + 1);
   }
 
-  Batch decodeChunk(CopyBuffer.Chunk chunk) {
+  private boolean needsTranscoding() {
+    return options.format() != PortalCommand.CopyFormat.BINARY
+        && !options.charset().equals(StandardCharsets.UTF_8);
+  }
+
+  /** As in PostgreSQL, this precedes the byte escapes, which are UTF-8 in every encoding. */
+  private CopyBuffer.Chunk transcodeChunk(CopyBuffer.Chunk chunk) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream(chunk.bytes().length);
+    List<CopyBuffer.Row> rows = new ArrayList<>();
+    CharsetDecoder decoder = options.charset().newDecoder();
+    for (CopyBuffer.Row row : chunk.rows()) {
+      int start = output.size();
+      try {
+        output.writeBytes(
+            decoder
+                .decode(ByteBuffer.wrap(chunk.bytes(), row.start(), row.end() - row.start()))
+                .toString()
+                .getBytes(StandardCharsets.UTF_8));
+      } catch (CharacterCodingException _) {
+        throw createError(
+            ErrorCode.CHARACTER_NOT_IN_REPERTOIRE,
+            row,
+            null,
+            "invalid byte sequence for encoding " + options.charset());
+      }
+      rows.add(new CopyBuffer.Row(start, output.size(), row.lineNumber()));
+    }
+    return new CopyBuffer.Chunk(output.toByteArray(), rows);
+  }
+
+  Batch decodeChunk(CopyBuffer.Chunk source) {
+    CopyBuffer.Chunk chunk = needsTranscoding() ? transcodeChunk(source) : source;
     CopyFieldScanner scanner = new CopyFieldScanner(options, chunk.bytes());
     VectorBuilder[] builders =
         columns.stream()
@@ -103,7 +142,7 @@ final class CopyDecoder {
               chunk.bytes(),
               scanner.getValueStart(),
               scanner.getValueEnd() - scanner.getValueStart(),
-              options.charset()));
+              StandardCharsets.UTF_8));
     }
     List<String> expectedNames = Lists.transform(columns, Column::name);
     if (!names.equals(expectedNames)) {

@@ -4,10 +4,11 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.sql.parser.PortalCommand;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Iterates over the fields of COPY rows. It removes quotes and escapes in place. */
+/** Iterates over the fields of COPY rows in UTF-8. It removes quotes and escapes in place. */
 final class CopyFieldScanner {
   private final PortalCommand.CopyIn options;
   private final byte[] bytes;
@@ -32,9 +33,9 @@ final class CopyFieldScanner {
     this.options = options;
     this.bytes = bytes;
     delimiter = (byte) options.delimiter();
-    nullText = options.nullText().getBytes(options.charset());
+    nullText = options.nullText().getBytes(StandardCharsets.UTF_8);
     defaultText =
-        options.defaultText() instanceof String text ? text.getBytes(options.charset()) : null;
+        options.defaultText() instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : null;
   }
 
   void startRow(CopyBuffer.Row row) {
@@ -134,6 +135,10 @@ final class CopyFieldScanner {
       return scanDigits(8, Math.min(end, position + 3));
     }
     byte letter = bytes[position++];
+    if (letter == '.') {
+      throw new LogLakeException(
+          ErrorCode.BAD_COPY_FILE_FORMAT, "the end-of-copy marker \\. is not alone on its line");
+    }
     if (letter == 'x' && position < end && Character.digit(bytes[position], 16) >= 0) {
       return scanDigits(16, Math.min(end, position + 2));
     }

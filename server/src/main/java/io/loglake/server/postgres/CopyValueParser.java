@@ -5,7 +5,6 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.VectorBuilder;
-import io.loglake.engine.value.JsonObjects;
 import io.loglake.engine.value.Numbers;
 import io.loglake.engine.value.Timestamps;
 import io.loglake.engine.value.ValueText;
@@ -14,10 +13,8 @@ import java.math.BigDecimal;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the fields of COPY data as a cast does, except that it rounds no decimal unasked. */
@@ -26,18 +23,16 @@ final class CopyValueParser {
   private static final int MAX_PLAIN_DIGITS = 19;
 
   private final boolean isBinary;
-  private final Charset charset;
   private final boolean roundsDecimals;
   private final ZoneId zone;
 
   CopyValueParser(PortalCommand.CopyIn options, boolean roundsDecimals, ZoneId zone) {
     isBinary = options.format() == PortalCommand.CopyFormat.BINARY;
-    charset = isBinary ? StandardCharsets.UTF_8 : options.charset();
     this.roundsDecimals = roundsDecimals;
     this.zone = zone;
   }
 
-  /** Appends the value of {@code bytes[start..end)}. */
+  /** Appends the value of {@code bytes[start..end)}, whose text is UTF-8. */
   void appendValue(VectorBuilder builder, DataType type, byte[] bytes, int start, int end) {
     if (type.kind() == TypeKind.VARCHAR) {
       if (isPlainAscii(bytes, start, end)) {
@@ -51,21 +46,9 @@ final class CopyValueParser {
       builder.appendLong(
           convertDecimal(
               (BigDecimal) ValueText.parse(decodeText(bytes, start, end), DataType.NUMERIC), type));
-    } else if (type.kind() == TypeKind.MAP) {
-      builder.appendValue(parseMap(decodeText(bytes, start, end)));
     } else if (!tryAppendInteger(builder, type, bytes, start, end)) {
       builder.appendValue(ValueText.parse(decodeText(bytes, start, end), type, zone));
     }
-  }
-
-  private static Map<String, @Nullable String> parseMap(String text) {
-    Map<String, @Nullable String> entries = JsonObjects.parseObject(text);
-    if (text.indexOf('\\') >= 0
-        && !StandardCharsets.UTF_8.newEncoder().canEncode(entries.toString())) {
-      throw new LogLakeException(
-          ErrorCode.INVALID_TEXT_REPRESENTATION, "the JSON text has an unpaired surrogate");
-    }
-    return entries;
   }
 
   /** Handles digits with an optional minus sign. */
@@ -144,18 +127,19 @@ final class CopyValueParser {
     if (isPlainAscii(bytes, start, end)) {
       return new String(bytes, start, end - start, StandardCharsets.ISO_8859_1);
     }
-    String problem = "invalid byte sequence for encoding ";
+    String problem = "invalid byte sequence for encoding UTF-8";
     try {
       String text =
-          charset.newDecoder().decode(ByteBuffer.wrap(bytes, start, end - start)).toString();
+          StandardCharsets.UTF_8
+              .newDecoder()
+              .decode(ByteBuffer.wrap(bytes, start, end - start))
+              .toString();
       if (text.indexOf('\0') >= 0) {
-        throw new LogLakeException(
-            ErrorCode.CHARACTER_NOT_IN_REPERTOIRE, problem + charset + ": 0x00");
+        throw new LogLakeException(ErrorCode.CHARACTER_NOT_IN_REPERTOIRE, problem + ": 0x00");
       }
       return text;
     } catch (CharacterCodingException exception) {
-      throw new LogLakeException(
-          ErrorCode.CHARACTER_NOT_IN_REPERTOIRE, problem + charset, exception);
+      throw new LogLakeException(ErrorCode.CHARACTER_NOT_IN_REPERTOIRE, problem, exception);
     }
   }
 

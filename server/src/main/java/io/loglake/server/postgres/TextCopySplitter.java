@@ -43,7 +43,8 @@ final class TextCopySplitter implements CopySplitter {
       throw buffer.createFormatError("unterminated CSV quoted field");
     }
     if (buffer.getPendingLength() > 0) {
-      addRow();
+      // In CSV, only a complete line is an end marker.
+      addRow(!isCsv);
     }
   }
 
@@ -64,7 +65,7 @@ final class TextCopySplitter implements CopySplitter {
                     ending.equals("\n") ? "newline" : "carriage return"));
       }
       lineEnding = ending;
-      addRow();
+      addRow(true);
       buffer.skipBytes(ending.length());
     }
   }
@@ -105,8 +106,10 @@ final class TextCopySplitter implements CopySplitter {
     return position - bytes.arrayOffset();
   }
 
-  private void addRow() {
-    if (scannedLength == 2 && buffer.getPendingBytes().getShort() == ('\\' << 8 | '.')) {
+  private void addRow(boolean mayBeEndMarker) {
+    if (mayBeEndMarker
+        && scannedLength == 2
+        && buffer.getPendingBytes().getShort() == ('\\' << 8 | '.')) {
       hasEndMarker = true;
       buffer.skipBytes(scannedLength);
     } else {
