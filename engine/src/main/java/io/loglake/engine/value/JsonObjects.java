@@ -25,10 +25,12 @@ public final class JsonObjects {
       JsonToken first = parser.nextToken();
       if (first == JsonToken.START_OBJECT) {
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-
+          JsonText.checkCharacters(key);
           JsonToken token = parser.nextToken();
-          if (token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NULL) {
-            entries.put(key, parser.getValueAsString());
+          if (token == JsonToken.VALUE_STRING) {
+            entries.put(key, JsonText.checkCharacters(parser.getText()));
+          } else if (token == JsonToken.VALUE_NULL) {
+            entries.put(key, null);
           } else {
             entries.put(key, readOriginalText(parser, text));
           }

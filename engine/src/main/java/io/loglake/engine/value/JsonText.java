@@ -95,7 +95,7 @@ public final class JsonText {
         ? null
         : switch (getTypeName(json)) {
           case "null" -> null;
-          case "string" -> readText(json, JsonParser::getText);
+          case "string" -> checkCharacters(readText(json, JsonParser::getText));
           default -> json.strip();
         };
   }
@@ -127,7 +127,7 @@ public final class JsonText {
           String key = "";
           while (isContainer && !parser.nextToken().isStructEnd()) {
             if (parser.currentToken() == JsonToken.FIELD_NAME) {
-              key = parser.currentName();
+              key = checkCharacters(parser.currentName());
             } else {
               int start = (int) parser.currentTokenLocation().getCharOffset();
               children.add(
@@ -213,7 +213,8 @@ public final class JsonText {
     return text.toString();
   }
 
-  private static String checkCharacters(String text) {
+  /** Throws for an unpaired surrogate, which UTF-8 would hold as a question mark. */
+  public static String checkCharacters(String text) {
     if (text.codePoints()
         .anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
       throw createSyntaxError("a string has an unpaired surrogate");

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
+import io.loglake.engine.value.JsonText;
 import io.loglake.engine.value.ValueText;
 import io.loglake.sql.SqlSession;
 import io.loglake.sql.parser.StatementParser;
@@ -58,6 +59,8 @@ final class JsonParameters {
 
   static SqlSession.Statement prepareStatement(
       SqlSession session, String sql, List<JsonNode> values) {
+    JsonText.checkCharacters(sql);
+    values.forEach(value -> JsonText.checkCharacters(value.toString()));
     int parameterCount = StatementParser.countParameters(sql);
     if (values.size() != parameterCount) {
       throw new LogLakeException(

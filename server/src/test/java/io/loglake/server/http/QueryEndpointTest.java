@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -119,6 +120,17 @@ class QueryEndpointTest {
     assertThat(result.get("columns").get(0).toString())
         .isEqualTo("{\"name\":\"value\",\"type\":\"TIMESTAMP(3)\"}");
     assertThat(result.get("rows").toString()).isEqualTo("[[\"2026-01-02 03:04:05.5\",null]]");
+  }
+
+  @Test
+  void refusesAnUnpairedSurrogate() {
+    for (String body :
+        List.of(
+            "{\"sql\": \"echo $1\", \"parameters\": [\"why\\ud83d\"]}",
+            "{\"sql\": \"echo $1\", \"parameters\": [[{\"a\": \"\\ud83d\"}]]}",
+            "{\"sql\": \"series 1 -- \\ud83d\"}")) {
+      assertThat(postQuery(body).body()).contains("22P02", "unpaired surrogate");
+    }
   }
 
   @Test

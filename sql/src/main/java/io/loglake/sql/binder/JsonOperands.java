@@ -207,7 +207,25 @@ final class JsonOperands {
         : coercion
             .getDeclaredTypes()
             .declareType(
-                coercion.createCall("jsonb_from_map_value", value), DeclaredTypes.Type.MAP_VALUE);
+                convertMapEntry(coercion, value, source, operands.getLast()),
+                DeclaredTypes.Type.MAP_VALUE);
+  }
+
+  /** The value of a map's entry is NULL both for a JSON null and for an absent key. */
+  private static Expression convertMapEntry(
+      TypeCoercion coercion, Expression value, Expression map, Expression key) {
+    if (ScalarExpressions.isVolatile(value)) {
+      return coercion.resolveCall("->", List.of(coercion.castExpression(map, DataType.JSONB), key));
+    }
+    return ScalarExpressions.checkSize(
+        coercion.createCall(
+            "coalesce",
+            coercion.createCall("jsonb_from_map_value", value),
+            coercion.createCall(
+                "case",
+                coercion.createCall("map_contains_key", map, key),
+                new Expression.Literal("null", DataType.JSONB),
+                new Expression.Literal(null, DataType.JSONB))));
   }
 
   /**

@@ -129,7 +129,7 @@ final class Lexer {
     while (escape.find()) {
       escape.appendReplacement(characters, "");
       if (escape.group(1) != null || escape.group(2) != null) {
-        bytes.writeBytes(characters.toString().getBytes(StandardCharsets.UTF_8));
+        bytes.writeBytes(encodeCharacters(characters, start));
         characters.setLength(0);
         bytes.write(
             escape.group(1) != null
@@ -139,15 +139,25 @@ final class Lexer {
         characters.appendCodePoint(Integer.parseInt(escape.group().substring(2), 16));
       } else {
         String escaped = escape.group().substring(1);
+        if (escaped.equalsIgnoreCase("u")) {
+          throw createError("invalid Unicode escape", start);
+        }
         int controlIndex = "bfnrt".indexOf(escaped);
         characters.append(controlIndex < 0 ? escaped : "\b\f\n\r\t".charAt(controlIndex));
       }
     }
-    bytes.writeBytes(escape.appendTail(characters).toString().getBytes(StandardCharsets.UTF_8));
+    bytes.writeBytes(encodeCharacters(escape.appendTail(characters), start));
     if (!com.google.common.base.Utf8.isWellFormed(bytes.toByteArray())) {
       throw createError("invalid byte sequence for encoding \"UTF8\"", start);
     }
     return bytes.toString(StandardCharsets.UTF_8);
+  }
+
+  private static byte[] encodeCharacters(CharSequence characters, int start) {
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(characters)) {
+      throw createError("invalid Unicode surrogate pair", start);
+    }
+    return characters.toString().getBytes(StandardCharsets.UTF_8);
   }
 
   private Lexeme readNumber() {
