@@ -98,6 +98,29 @@ class ImportedValueTest {
   }
 
   @Test
+  void keepsTheCellOfAPathColumnBesideOtherCellsOfThatPath() throws Exception {
+    List<Column> columns =
+        cluster
+            .catalog
+            .createTable(
+                "pages",
+                List.of(
+                    new ColumnDefinition("url", DataType.VARCHAR, true, false, "context.url"),
+                    new ColumnDefinition("link", DataType.VARCHAR, true, false, "context.url"),
+                    new ColumnDefinition("context", DataType.VARCHAR, true)),
+                Map.of())
+            .schema()
+            .columns();
+    Path file = Files.writeString(directory.resolve("x.csv"), "url,link,context\n/a,/b,{}\n");
+
+    new FileImporter(cluster.catalog, cluster.store, cluster.topics, messages::add)
+        .importFiles("pages", List.of(file), ImportOptions.DEFAULTS);
+
+    assertThat(cluster.readRows(cluster.getFiles("pages"), columns.subList(0, 3)))
+        .containsExactly(List.of("/a", "/b", "{}"));
+  }
+
+  @Test
   void readsAFooterWhoseRowCountIsZero() throws Exception {
     Path file = writeFile("x.parquet", "['a', 'b']", "c");
     editFooter(file, footer -> footer.setNum_rows(0));
