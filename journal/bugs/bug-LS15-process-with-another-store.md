@@ -10,8 +10,9 @@
 so an outage of the store delays no start. With the same bucket at another endpoint, the store must have all claims that the member lists.
 
 Looking for the catalog's backup in the store was the first idea, but a copy of the bucket has it. Storing the location in the catalog would forbid moving a stopped cluster to a copy of its bucket.
-Not detected: a copy at another endpoint that is under `catalog.claim_interval` old, and a catalog of one member that is restarted with another bucket while other nodes run.
+No member objects if all are restarted with the same wrong bucket, so each also keeps its last store in `object-store.json`, and a new one must have claims of the same catalog.
+A copy with the same name at another endpoint passes for the bucket until it is `catalog.claim_interval` behind.
 
 **Test.** `S3StorageTest.refusesAProcessWithAnotherStore`.
 
-**Cost.** Two RPC methods. A start waits up to 3 s if most members do not answer. If two members with different stores see only each other, either or both may refuse to start.
+**Cost.** Two RPC methods, and a file in the data directory of a catalog member. A start waits up to 3 s if most members do not answer. If two members with different stores see only each other, either or both may refuse to start.

@@ -203,6 +203,14 @@ class S3StorageTest {
           configuration, settings + "\ns3.endpoint=http://localhost:" + PORTS.getBasePort());
       Programs.runLogLake(importCommand).requireSuccess();
       assertThat(cluster.queryRows("SELECT sum(id) FROM imported")).containsExactly("3");
+
+      cluster.getLocalCluster().stop();
+      assertThatThrownBy(
+              () ->
+                  cluster
+                      .getLocalCluster()
+                      .start(ClusterOptions.DEFAULTS.withSetting("s3.bucket", "logs")))
+          .hasMessageContaining("nor a copy of it");
     } finally {
       emptyStore.stop(0);
     }

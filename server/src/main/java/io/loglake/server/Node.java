@@ -186,7 +186,7 @@ public final class Node implements AutoCloseable {
     ObjectStore objectStore = connection.getObjectStore();
     addService(connection);
     if (roles.contains(Role.CATALOG)) {
-      new StoreCheck(connection).checkMember(rpcServer);
+      new StoreCheck(connection).checkMember(rpcServer, dataDirectory);
       Clock clock =
           addService(
                   ClusterClock.start(
@@ -219,8 +219,9 @@ public final class Node implements AutoCloseable {
     addService(catalogClient::close);
     NodeRegistration registration = new NodeRegistration(connection, self);
     registration.waitUntilRegistered();
-    if (!roles.contains(Role.CATALOG)
-        && (roles.contains(Role.WRITER) || roles.contains(Role.QUERY))) {
+    if (roles.contains(Role.CATALOG)) {
+      new StoreCheck(connection).saveLastStore(dataDirectory);
+    } else if (roles.contains(Role.WRITER) || roles.contains(Role.QUERY)) {
       new StoreCheck(connection).awaitConfirmation(ChronoUnit.FOREVER.getDuration());
     }
     if (blobDisk != null) {

@@ -2,7 +2,9 @@ package io.loglake.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.CatalogSettings;
+import io.loglake.catalog.state.Claim;
 import io.loglake.catalog.state.ObjectPaths;
+import io.loglake.core.DurableFiles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
@@ -11,8 +13,13 @@ import io.loglake.core.storage.ObjectStore;
 import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
 import io.loglake.s3.S3ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +38,7 @@ final class StoreCheck {
   private static final Logger LOG = LoggerFactory.getLogger(StoreCheck.class);
   private static final RpcMethod DESCRIBE_STORE = new RpcMethod("node.describe_store", false);
   private static final RpcMethod LIST_CLAIMS = new RpcMethod("node.list_claims", false);
+  private static final String LAST_STORE_FILE = "object-store.json";
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -50,6 +58,9 @@ final class StoreCheck {
   /** {@code location} is null if the member has not answered. */
   private record Reply(String address, @Nullable Location location) {}
 
+  /** The content of a member's {@link #LAST_STORE_FILE}. */
+  private record LastStore(Location location, String storageId) {}
+
   StoreCheck(ClusterConnection connection) {
     this.connection = connection;
     String bucket = connection.getSettings().get(S3ObjectStore.BUCKET);
@@ -62,7 +73,8 @@ final class StoreCheck {
    * Checks a catalog member before it starts. It answers first, so that of two members that start
    * together, at least one sees the other.
    */
-  void checkMember(RpcServer server) {
+  void checkMember(RpcServer server, Path dataDirectory) {
+    checkLastStore(dataDirectory.resolve(LAST_STORE_FILE));
     server.registerHandler(
         DESCRIBE_STORE, _ -> CompletableFuture.completedFuture(Json.encode(location)));
     server.registerHandler(LIST_CLAIMS, _ -> listClaims().thenApply(Json::encode));
@@ -82,6 +94,46 @@ final class StoreCheck {
       }
       LOG.warn("{}", problem);
       Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+    }
+  }
+
+  /** A member calls this once the catalog is ready. */
+  void saveLastStore(Path dataDirectory) {
+    String incarnationId = connection.getCatalog().getIncarnationId();
+    byte[] content =
+        Json.encode(
+            new LastStore(location, incarnationId.substring(0, incarnationId.indexOf('/'))));
+    Path file = dataDirectory.resolve(LAST_STORE_FILE);
+    try {
+      if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), content)) {
+        DurableFiles.writeFile(file, content);
+      }
+    } catch (IOException exception) {
+      // A full disk must not end the node.
+      LOG.warn("Writing {} failed", file, exception);
+    }
+  }
+
+  /** No member can object if all have the same new settings, so a new store must be a copy. */
+  private void checkLastStore(Path file) {
+    if (!Files.exists(file)) {
+      return;
+    }
+    LastStore last;
+    try {
+      last = Json.decode(Files.readAllBytes(file), LastStore.class);
+    } catch (IOException | UncheckedIOException exception) {
+      LOG.warn("Ignoring the unreadable file {}", file, exception);
+      return;
+    }
+    if (!last.location.equals(location)
+        && (location.bucket.isEmpty()
+            || Futures.await(listClaims()).stream()
+                .noneMatch(path -> path.startsWith(Claim.getPrefix(last.storageId))))) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_CONFIGURATION,
+          "The object store (%s) is neither that of this catalog (%s) nor a copy of it; correct the settings, or, if this is a new catalog, delete %s"
+              .formatted(location, last.location, file));
     }
   }
 
