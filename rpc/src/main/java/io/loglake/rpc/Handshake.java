@@ -21,8 +21,10 @@ final class Handshake extends ByteToMessageDecoder {
   /** The user event that tells the next handler that the peer is authenticated. */
   static final Object COMPLETED = new Object();
 
-  /** "LLR" and protocol version 1. */
-  private static final int MAGIC = 0x4c4c5201;
+  /** "LLR", which the version byte follows. */
+  private static final int MAGIC_PREFIX = 0x4c4c52;
+
+  private static final int MAGIC = MAGIC_PREFIX << Byte.SIZE | RpcOptions.COMPATIBILITY_VERSION;
 
   private static final int NONCE_BYTES = 32;
   private static final int PROOF_BYTES = 32;
@@ -54,6 +56,12 @@ final class Handshake extends ByteToMessageDecoder {
         return;
       }
       int magic = input.readInt();
+      if (magic != MAGIC && magic >>> Byte.SIZE == MAGIC_PREFIX) {
+        throw rejectPeer(
+            input,
+            "The peer runs a version of LogLake that cannot be mixed with this one; upgrade the older: version=%d, peerVersion=%d"
+                .formatted(RpcOptions.COMPATIBILITY_VERSION, magic & 0xff));
+      }
       if (magic != MAGIC) {
         throw rejectPeer(
             input,

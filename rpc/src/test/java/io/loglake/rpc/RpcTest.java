@@ -8,6 +8,9 @@ import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import io.loglake.testing.TestCertificates;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -149,6 +152,18 @@ class RpcTest {
         client.call(server.getAddress(), new RpcMethod("other", true), new byte[0], TIMEOUT),
         ErrorCode.UNAVAILABLE,
         "does not serve");
+  }
+
+  @Test
+  void rejectsPeerOfAnEarlierVersion() throws Exception {
+    var channel = new EmbeddedChannel(new Handshake("secret", true));
+
+    assertThatThrownBy(
+            () -> channel.writeInbound(Unpooled.buffer().writeInt(0x4c4c5201).writeZero(32)))
+        .hasMessageContainingAll("cannot be mixed", "peerVersion=1");
+    assertThat(channel.<ByteBuf>readOutbound().readInt())
+        .as("the greeting, which an earlier version compares with its own")
+        .isNotEqualTo(0x4c4c5201);
   }
 
   @Test

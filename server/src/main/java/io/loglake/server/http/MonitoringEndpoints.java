@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.rpc.RpcOptions;
 import io.loglake.sql.UserIdentity;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Optional;
@@ -22,8 +23,7 @@ public final class MonitoringEndpoints {
   /** A header of {@code /ready} with {@link #COMPATIBILITY_VERSION}. Commit 48cf409 has none. */
   public static final String COMPATIBILITY_HEADER = "LogLake-Compatibility-Version";
 
-  /** Increases with each release that a rolling restart cannot upgrade to. */
-  public static final int COMPATIBILITY_VERSION = 4;
+  public static final int COMPATIBILITY_VERSION = RpcOptions.COMPATIBILITY_VERSION;
 
   private MonitoringEndpoints() {}
 
