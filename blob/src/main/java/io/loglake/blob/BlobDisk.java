@@ -36,6 +36,7 @@ public final class BlobDisk {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlobDisk.class);
 
   private final ReplicaStore store;
+  private final DiskWitness witness;
   private final Path stateFile;
   private final Path lostPathsFile;
   private final Settings settings;
@@ -63,6 +64,9 @@ public final class BlobDisk {
     previousNodeId = state.nodeId();
     state = state.withNodeId(context.nodeId());
     saveState();
+    witness = new DiskWitness(context);
+    store.setPathListener(witness::togglePath);
+    witness.compareWithPreviousRun();
   }
 
   /** Opens {@code context.dataDirectory()}, and gives it an id if it has none. */
@@ -110,6 +114,10 @@ public final class BlobDisk {
 
   ReplicaStore getStore() {
     return store;
+  }
+
+  DiskWitness getWitness() {
+    return witness;
   }
 
   DiskState getState() {

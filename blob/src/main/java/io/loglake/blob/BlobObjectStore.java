@@ -329,13 +329,14 @@ public final class BlobObjectStore implements ObjectStore {
   /** The size of an object whose replicas are all unreachable is 0. */
   @Override
   public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
-    return listObjectsFromQuorum(prefix, Set.of());
+    return runBlocking(() -> listing.listAllObjects(prefix, Set.of(), 0));
   }
 
   @Override
   public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(
       String prefix, Set<String> expectedNodeIds) {
-    return runBlocking(() -> listing.listAllObjects(prefix, expectedNodeIds));
+    return runBlocking(
+        () -> listing.listAllObjects(prefix, expectedNodeIds, StoreListing.MAX_ROLLED_BACK_DISKS));
   }
 
   @Override

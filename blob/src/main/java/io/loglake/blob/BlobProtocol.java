@@ -115,7 +115,9 @@ final class BlobProtocol {
       boolean isUnverified)
       implements NodeResponse {}
 
-  record ObjectList(List<ObjectInfo> objects, @Nullable DiskState disk) implements NodeResponse {
+  /** {@code isCurrent} is true only if the disk is known not to be rolled back. */
+  record ObjectList(List<ObjectInfo> objects, @Nullable DiskState disk, boolean isCurrent)
+      implements NodeResponse {
     @Override
     public @Nullable String nodeId() {
       return disk == null ? null : disk.nodeId();

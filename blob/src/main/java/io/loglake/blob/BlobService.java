@@ -351,7 +351,9 @@ public final class BlobService implements AutoCloseable {
     if (placement.isLargeCluster()) {
       placement.getNodes().forEach(node -> members.remove(node.nodeId()));
     }
-    return Json.encode(new ObjectList(store.listObjects(prefix), state.withMembers(members)));
+    boolean isCurrent = disk.getWitness().isCurrent();
+    return Json.encode(
+        new ObjectList(store.listObjects(prefix), state.withMembers(members), isCurrent));
   }
 
   private byte[] handleListShare(NodeInfo caller) throws IOException {

@@ -75,7 +75,10 @@ final class DiskAdmission {
       unavailablePaths = Set.of();
     }
     return new MissingReplicas(
-        missing.underReplicatedPaths(), unavailablePaths, missing.requiredCount());
+        missing.underReplicatedPaths(),
+        unavailablePaths,
+        missing.readinessOnlyPaths(),
+        missing.requiredCount());
   }
 
   /** Returns whether the catalog records this start and this disk, which it cannot if suspended. */

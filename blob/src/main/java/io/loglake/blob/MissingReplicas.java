@@ -1,10 +1,12 @@
 package io.loglake.blob;
 
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import io.loglake.blob.BlobProtocol.ReplicaState;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.rpc.RpcClient;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -15,10 +17,15 @@ import java.util.TreeSet;
  * @param underReplicatedPaths those with fewer replicas than {@code blob.min_replicas}, but one
  * @param unavailablePaths those without a live, intact replica, unless a live node has accepted
  *     their loss
+ * @param readinessOnlyPaths the unavailable ones that need not keep writes from a disk that is not
+ *     pending
  * @param requiredCount the number of objects that the catalog needs, missing or not
  */
 record MissingReplicas(
-    List<String> underReplicatedPaths, Set<String> unavailablePaths, long requiredCount) {
+    List<String> underReplicatedPaths,
+    Set<String> unavailablePaths,
+    Set<String> readinessOnlyPaths,
+    long requiredCount) {
   /** Checks the paths in batches, because all of a large store's would not fit in the heap. */
   static final class Finder {
     private final BlobDisk disk;
@@ -28,11 +35,14 @@ record MissingReplicas(
     private final List<String> batch = new ArrayList<>();
     private final List<String> underReplicatedPaths = new ArrayList<>();
     private final Set<String> unavailablePaths = new TreeSet<>();
+    private final Set<String> readinessOnlyPaths = new HashSet<>();
+    private final boolean mayBeRolledBack;
     private long requiredCount;
 
     Finder(BlobDisk disk, Placement placement, RpcClient client, boolean isPending) {
       this.isPending = isPending;
       this.disk = disk;
+      mayBeRolledBack = !disk.getWitness().isCurrent();
       this.placement = placement.createSnapshot();
       census = new ReplicaCensus(this.placement, client);
     }
@@ -46,11 +56,12 @@ record MissingReplicas(
                 addIfMissing(path);
               }));
       checkBatch();
-      if (isPending) {
+      if (isPending || mayBeRolledBack) {
         checkReplacedPaths(catalog);
       }
       unavailablePaths.removeAll(census.getLostPaths());
-      return new MissingReplicas(underReplicatedPaths, unavailablePaths, requiredCount);
+      return new MissingReplicas(
+          underReplicatedPaths, unavailablePaths, readinessOnlyPaths, requiredCount);
     }
 
     /**
@@ -63,6 +74,7 @@ record MissingReplicas(
       if (!census.hasUnreachableNode()) {
         unavailablePaths.retainAll(latestUnavailablePaths);
       }
+      readinessOnlyPaths.addAll(Sets.difference(unavailablePaths, latestUnavailablePaths));
     }
 
     private void addIfMissing(String path) {
@@ -81,6 +93,10 @@ record MissingReplicas(
         if (!holders.containsKey(path)) {
           if (!isInOutage(path)) {
             unavailablePaths.add(path);
+          } else if (mayBeRolledBack) {
+            // The disk may have held the object by handoff.
+            unavailablePaths.add(path);
+            readinessOnlyPaths.add(path);
           }
         } else if (holders.get(path).size() < minCount
             && needsCopy(path, holders.get(path).size())) {

@@ -134,7 +134,7 @@ final class RepairCoordinator implements AutoCloseable {
         share.add(object);
       }
     }
-    return new ObjectList(share, state);
+    return new ObjectList(share, state, false);
   }
 
   private interface DiskTask {

@@ -46,6 +46,10 @@ final class ReplicaBackfill implements AutoCloseable {
   private final BlobDisk disk;
   private final DiskAdmission admission;
   private final long initialLostFileCount;
+
+  /** A disk that starts without markers copies everything, so its age does not matter. */
+  private final boolean startedWithoutMarkers;
+
   private final String nodeId;
   private final String address;
   private final Placement placement;
@@ -72,6 +76,7 @@ final class ReplicaBackfill implements AutoCloseable {
     this.disk = disk;
     this.admission = admission;
     initialLostFileCount = disk.getStore().getLostFileCount();
+    startedWithoutMarkers = !disk.getState().hasMarkers();
     this.nodeId = disk.getState().nodeId();
     this.address = address;
     this.placement = placement;
@@ -154,6 +159,9 @@ final class ReplicaBackfill implements AutoCloseable {
     if (waitReason != null || !disk.getState().isCaughtUp()) {
       copyShare();
     }
+    if (waitReason == null && (isVerifiedByCatalog || startedWithoutMarkers)) {
+      disk.getWitness().markCurrent();
+    }
     return isRecorded && waitReason == null && disk.getState().isCaughtUp();
   }
 
@@ -165,7 +173,7 @@ final class ReplicaBackfill implements AutoCloseable {
     lacksUnavailableObject =
         missing.unavailablePaths().stream().anyMatch(unavailablePaths::contains);
     unavailablePaths = missing.unavailablePaths();
-    if (!isPending && unavailablePaths.isEmpty()) {
+    if (!isPending && missing.readinessOnlyPaths().containsAll(unavailablePaths)) {
       // Writes need not wait for the copies of a disk that the catalog already records.
       admission.markAdmitted();
     }
@@ -247,6 +255,10 @@ final class ReplicaBackfill implements AutoCloseable {
     boolean hasLostNothing = wasCaughtUp || disk.getState().isFirstDiskOfNode(caughtUpPeers);
     boolean mayLackLastReplica = !hasLostNothing && !isVerifiedByCatalog;
     try {
+      if (wasCaughtUp && !disk.getWitness().isCurrent()) {
+        // It precedes the replicas, because their failure leaves such a disk ready.
+        disk.copyMarkers(lists.values());
+      }
       copyReplicas(disk.listMissingObjects(lists.values(), false));
       if (!wasCaughtUp) {
         disk.copyMarkers(lists.values());
@@ -295,7 +307,7 @@ final class ReplicaBackfill implements AutoCloseable {
         .thenApply(
             list ->
                 new ObjectList(
-                    list.objects().stream().filter(this::isInShare).toList(), list.disk()));
+                    list.objects().stream().filter(this::isInShare).toList(), list.disk(), false));
   }
 
   private boolean isInShare(ObjectInfo object) {

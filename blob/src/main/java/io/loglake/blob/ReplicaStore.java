@@ -36,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +69,7 @@ final class ReplicaStore {
   /** The replicas and markers that should be on the disk. Changes under the lock of the path. */
   private final Map<String, Long> sizesByPath = new ConcurrentHashMap<>();
 
+  private volatile Consumer<String> pathListener = _ -> {};
   private Iterator<String> sampledPaths = Collections.emptyIterator();
   private final AtomicLong lostFileCount = new AtomicLong();
 
@@ -94,8 +96,20 @@ final class ReplicaStore {
     listObjects("").forEach(object -> addFile(object.path(), object.sizeBytes()));
   }
 
+  /**
+   * Passes the stored paths to {@code listener}, and later each path that is added or removed. Must
+   * precede the first write.
+   */
+  void setPathListener(Consumer<String> listener) {
+    sizesByPath.keySet().forEach(listener);
+    pathListener = listener;
+  }
+
   private void addFile(String path, long sizeBytes) {
     Long previousBytes = sizesByPath.put(path, sizeBytes);
+    if (previousBytes == null) {
+      pathListener.accept(path);
+    }
     usedBytes.addAndGet(sizeBytes - (previousBytes == null ? 0 : previousBytes));
     objectCount.addAndGet(previousBytes != null || BlobProtocol.isMarker(path) ? 0 : 1);
   }
@@ -104,6 +118,7 @@ final class ReplicaStore {
   private boolean forgetFile(String path) {
     Long sizeBytes = sizesByPath.remove(path);
     if (sizeBytes != null) {
+      pathListener.accept(path);
       usedBytes.addAndGet(-sizeBytes);
       objectCount.addAndGet(BlobProtocol.isMarker(path) ? 0 : -1);
     }

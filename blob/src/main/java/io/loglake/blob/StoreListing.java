@@ -33,6 +33,9 @@ import java.util.stream.Gatherers;
  * replicas, counts as lacking, unless every node answers.
  */
 final class StoreListing {
+  /** The number of faulty disks that the store tolerates. */
+  static final int MAX_ROLLED_BACK_DISKS = 2;
+
   /** A further response can still name members that the earlier ones do not know. */
   private static final Duration GRACE_TIMEOUT = Duration.ofMillis(100);
 
@@ -106,10 +109,13 @@ final class StoreListing {
     return mergeLists(responses.values(), false);
   }
 
-  /** Returns every object; throws {@code UNAVAILABLE} if one may be missing. */
-  List<ObjectInfo> listAllObjects(String prefix, Set<String> expectedNodeIds)
+  /**
+   * Returns every object; throws {@code UNAVAILABLE} if one may be missing. Up to {@code
+   * rolledBackCount} disks that are not known to be current count as lacking.
+   */
+  List<ObjectInfo> listAllObjects(String prefix, Set<String> expectedNodeIds, int rolledBackCount)
       throws InterruptedException {
-    return mergeLists(fetchCompleteLists(prefix, expectedNodeIds), true);
+    return mergeLists(fetchCompleteLists(prefix, expectedNodeIds, rolledBackCount), true);
   }
 
   /**
@@ -132,8 +138,8 @@ final class StoreListing {
             .exceptionally(_ -> List.of()));
   }
 
-  private Map<String, ObjectList> fetchCompleteLists(String prefix, Set<String> expectedNodeIds)
-      throws InterruptedException {
+  private Map<String, ObjectList> fetchCompleteLists(
+      String prefix, Set<String> expectedNodeIds, int rolledBackCount) throws InterruptedException {
     NodeResponses<ObjectList> responses =
         NodeResponses.collect(
             placement.getLiveNodes(),
@@ -141,10 +147,12 @@ final class StoreListing {
             // Other objects have no markers, and can have one replica after the loss of a node.
             lists ->
                 prefix.startsWith(ObjectStore.CATALOG_PREFIX)
-                    && findBlockingNodeIds(prefix, expectedNodeIds, lists).isEmpty()
+                    && findBlockingNodeIds(prefix, expectedNodeIds, rolledBackCount, lists)
+                        .isEmpty()
                     && !lists.isEmpty(),
             GRACE_TIMEOUT);
-    Set<String> blockingNodeIds = findBlockingNodeIds(prefix, expectedNodeIds, responses.values());
+    Set<String> blockingNodeIds =
+        findBlockingNodeIds(prefix, expectedNodeIds, rolledBackCount, responses.values());
     if (blockingNodeIds.isEmpty() && responses.values().isEmpty()) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,
@@ -167,7 +175,10 @@ final class StoreListing {
 
   /** Returns the nodes that {@code lists} lack, or none if the lists are complete without them. */
   private Set<String> findBlockingNodeIds(
-      String prefix, Set<String> expectedNodeIds, Map<String, ObjectList> lists) {
+      String prefix,
+      Set<String> expectedNodeIds,
+      int rolledBackCount,
+      Map<String, ObjectList> lists) {
     Set<String> nodeIds = collectNodeIds(expectedNodeIds, lists);
     Set<String> lackingNodeIds = new TreeSet<>(nodeIds);
     boolean usesMarkers = areMarkersInUse(prefix, lists);
@@ -178,10 +189,15 @@ final class StoreListing {
             lackingNodeIds.remove(nodeId);
           }
         });
+    long unverifiedCount =
+        lists.entrySet().stream()
+            .filter(list -> !list.getValue().isCurrent() && !lackingNodeIds.contains(list.getKey()))
+            .count();
+    long lackingCount = lackingNodeIds.size() + Math.min(rolledBackCount, unverifiedCount);
     boolean isComplete =
         lists.keySet().containsAll(nodeIds)
-            || (lackingNodeIds.size() <= 1 && (usesMarkers || placement.getMinReplicaCount() > 1))
-            || (2 * lackingNodeIds.size() < nodeIds.size() && usesMarkers);
+            || (lackingCount <= 1 && (usesMarkers || placement.getMinReplicaCount() > 1))
+            || (2 * lackingCount < nodeIds.size() && usesMarkers);
     return isComplete && !lists.isEmpty() ? Set.of() : lackingNodeIds;
   }
 

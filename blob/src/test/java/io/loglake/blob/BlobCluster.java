@@ -76,6 +76,7 @@ final class BlobCluster implements AutoCloseable {
 
   BlobCluster(Path directory) {
     this.directory = directory;
+    settings.put("catalog.witness_directory", directory.toString());
   }
 
   private Membership createMembership(Supplier<Map<String, String>> properties) {
@@ -138,6 +139,15 @@ final class BlobCluster implements AutoCloseable {
     for (int index : indexes) {
       stopNode(index);
       setState(index, NodeInfo.State.DOWN);
+    }
+  }
+
+  /** Deletes what a reboot of every machine would. */
+  void deleteWitnesses() throws IOException {
+    try (var files = Files.newDirectoryStream(directory, "loglake-blob-*")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
     }
   }
 

@@ -9,7 +9,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
-import io.loglake.testing.ExpectedFailure;
+import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -17,8 +17,10 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -304,7 +306,6 @@ class DiskAdmissionTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N174", message = "Expecting Optional to contain a value")
   void rolledBackDiskWaitsForAHandoffReplicaWhileAllTargetsAreDown() throws Exception {
     cluster.settings.put("blob.repair_delay", "1h");
     startWithObject(7);
@@ -319,6 +320,73 @@ class DiskAdmissionTest {
     waitUntil(
         () -> service.findWaitReason().map(reason -> reason.contains("downNodeIds")).orElse(true));
     assertThat(service.findWaitReason()).isPresent();
+  }
+
+  @Test
+  void rebootedNodeTakesWritesButIsNotReadyWhileAllTargetsOfAnObjectAreDown() throws Exception {
+    cluster.settings.put("blob.repair_delay", "1h");
+    startWithObject(5);
+    int[] ranking = cluster.rankNodes("a");
+    cluster.stopNodes(ranking[0], ranking[1], ranking[2], ranking[3]);
+    cluster.deleteWitnesses();
+
+    cluster.startNode(ranking[3]);
+
+    cluster.waitForReason(ranking[3], "paths=[a]");
+    waitUntil(() -> cluster.getService(ranking[3]).isDiskAdmitted());
+    cluster.startNode(ranking[0]);
+    cluster.waitUntilReady();
+  }
+
+  @Test
+  void rolledBackDiskWaitsForTheOnlyOtherHolderOfAReplacedObject() throws Exception {
+    startWithObject(3);
+    cluster.stopNodes(2);
+    Futures.await(cluster.store.writeObject("replaced", new byte[10]));
+    cluster.catalog.replacedPaths.add("replaced");
+    cluster.stopNodes(0, 1);
+    Files.delete(cluster.getReplicaFile(0, "replaced"));
+
+    cluster.startNode(2);
+    cluster.startNode(0);
+
+    BlobService service = cluster.getService(0);
+    waitUntil(
+        () -> service.findWaitReason().map(reason -> reason.contains("[replaced]")).orElse(true));
+    assertThat(service.findWaitReason()).isPresent();
+    cluster.commitObject("b");
+    cluster.startNode(1);
+    cluster.waitUntilReady();
+    assertThat(cluster.listHolders("replaced")).contains(0);
+  }
+
+  @ParameterizedTest(name = "isRolledBack={0}")
+  @ValueSource(booleans = {true, false})
+  void restartedDiskCountsForTheListingOfARestoreUnlessItIsRolledBack(boolean isRolledBack)
+      throws Exception {
+    String path = "catalog-backups/2";
+    startWithObject(3);
+    cluster.commitObject("catalog-backups/1");
+    cluster.stopNodes(2);
+    cluster.commitObject(path);
+    cluster.stopNodes(0, 1);
+    cluster.emptyCatalog();
+    if (isRolledBack) {
+      Files.delete(cluster.getReplicaFile(0, path));
+      Files.delete(cluster.getReplicaFile(0, path + BlobProtocol.MARKER_SUFFIX));
+    }
+    cluster.startNode(2);
+    cluster.startNode(0);
+    cluster.waitUntilReady();
+    Supplier<List<ObjectInfo>> listing =
+        () -> Futures.await(cluster.store.listObjectsFromQuorum("catalog-backups/", Set.of()));
+
+    if (isRolledBack) {
+      assertThatThrownBy(listing::get).hasMessageContaining("[blob-1]");
+      cluster.startNode(1);
+    }
+
+    assertThat(listing.get()).extracting(ObjectInfo::path).contains(path);
   }
 
   @Test

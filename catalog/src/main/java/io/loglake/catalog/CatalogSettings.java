@@ -3,6 +3,7 @@ package io.loglake.catalog;
 import com.google.common.base.Splitter;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.WitnessSettings;
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
 import io.loglake.core.config.SingleStartOverride;
@@ -76,11 +77,7 @@ public final class CatalogSettings {
               "10000",
               "The number of Raft log entries between two images of the state.")
           .requirePositive();
-  public static final Setting<String> WITNESS_DIRECTORY =
-      Setting.ofString(
-          "catalog.witness_directory",
-          "/dev/shm",
-          "A directory in a memory file system, where each `catalog` and `kafka` node keeps a small file that reveals a rolled-back disk.");
+  public static final Setting<String> WITNESS_DIRECTORY = WitnessSettings.DIRECTORY;
 
   /**
    * Lets a restarted machine vote while another member is unreachable. It is off because a

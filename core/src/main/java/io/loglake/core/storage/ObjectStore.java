@@ -57,8 +57,9 @@ public interface ObjectStore {
   }
 
   /**
-   * As {@link #listObjectsFromQuorum(String)}. A store of blob nodes also counts {@code
-   * expectedNodeIds} among its nodes, except those that it knows to be decommissioned.
+   * As {@link #listObjectsFromQuorum(String)}, for a restore. A store of blob nodes also counts
+   * {@code expectedNodeIds} among its nodes, except those that it knows to be decommissioned, and
+   * allows for rolled-back disks.
    */
   default CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(
       String prefix, Set<String> expectedNodeIds) {
