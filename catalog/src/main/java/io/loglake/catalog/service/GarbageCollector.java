@@ -15,15 +15,13 @@ import io.loglake.catalog.state.TableState;
 import io.loglake.catalog.state.TableUpdate;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore;
-import io.loglake.core.table.BucketRange;
-import io.loglake.core.table.DataFile;
-import io.loglake.core.table.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -32,8 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Expires snapshots and deletes the objects that no snapshot can use again. Every decision follows
- * from committed state and stays true later, so a deposed leader that still runs does no harm. Any
- * failure to read that state throws before anything is deleted. So does the ownership check, which
+ * from committed state and stays true later, so a deposed leader that still runs does no harm. An
+ * unreadable manifest protects every object of its table that it could list. The ownership check
  * runs after the objects are chosen: a later owner starts from a backup that uses none of them.
  */
 public final class GarbageCollector {
@@ -113,7 +111,12 @@ public final class GarbageCollector {
     for (int index = 1;
         index < snapshots.size() && snapshots.get(index).snapshotId() <= firstStoredId;
         index++) {
-      visitRemovedPaths(snapshots.get(index - 1), snapshots.get(index), paths::add);
+      // The files of a removed manifest that is unreadable become orphans.
+      visitRemovedPaths(
+          snapshots.get(index - 1),
+          snapshots.get(index),
+          TableState::visitReadableObjectPaths,
+          paths::add);
     }
     // Committing first keeps every stored snapshot readable. After a crash here the objects are
     // orphans.
@@ -133,7 +136,7 @@ public final class GarbageCollector {
   int purgeDiscardedFiles(Usage usage) {
     History history = state.getHistory();
     long lastId = Math.min(history.header().firstRetainedSnapshotId(), usage.oldestReadableId());
-    List<DataFile> files = new ArrayList<>();
+    List<String> paths = new ArrayList<>();
     List<SnapshotState> snapshots = history.snapshots();
     for (int index = 1; index < snapshots.size(); index++) {
       SnapshotState snapshot = snapshots.get(index);
@@ -146,16 +149,16 @@ public final class GarbageCollector {
         }
         if (update.removesAllFiles()) {
           TableState table = snapshots.get(index - 1).getTable(update.tableId());
-          files.addAll(table.findFiles(BucketRange.ALL, TimeRange.ALL));
-          files.addAll(table.getRejectedFiles());
+          var _ = table.visitReadableObjectPaths(paths::add);
+          paths.removeAll(Set.copyOf(table.listManifestPaths()));
         } else {
-          update.removedFiles().forEach(removed -> files.add(removed.file()));
-          files.addAll(update.removedRejectedFiles());
+          update.removedFiles().forEach(removed -> paths.add(removed.file().path()));
+          update.removedRejectedFiles().forEach(file -> paths.add(file.path()));
         }
       }
     }
-    int deletedCount = deleteObjects(files.stream().map(DataFile::path).toList());
-    if (deletedCount == files.size()) {
+    int deletedCount = deleteObjects(paths);
+    if (deletedCount == paths.size()) {
       purgedSnapshotId = Math.max(purgedSnapshotId, lastId);
     }
     return deletedCount;
@@ -193,12 +196,20 @@ public final class GarbageCollector {
     if (orphans.isEmpty()) {
       return 0;
     }
-    history
-        .snapshots()
-        .getFirst()
-        .tables()
-        .values()
-        .forEach(table -> table.visitObjectPaths(orphans::remove));
+    for (TableState table : history.snapshots().getFirst().tables().values()) {
+      List<String> unreadablePaths = table.visitReadableObjectPaths(orphans::remove);
+      if (!unreadablePaths.isEmpty()) {
+        LOGGER.warn(
+            "The orphans of a table stay while its manifests are unreadable: table={}, paths={}",
+            table.getDefinition().name(),
+            unreadablePaths);
+        orphans.removeIf(
+            path ->
+                ObjectPaths.parseTablePath(path)
+                    .filter(object -> object.tableId() == table.getDefinition().tableId())
+                    .isPresent());
+      }
+    }
     for (SnapshotState snapshot : history.snapshots().subList(1, history.snapshots().size())) {
       Delta.Commit commit = Objects.requireNonNull(snapshot.commit());
       for (TableUpdate update : commit.updates()) {
@@ -218,17 +229,24 @@ public final class GarbageCollector {
     List<SnapshotState> snapshots = history.snapshots();
     for (int index = 1; index < snapshots.size(); index++) {
       if (snapshots.get(index).snapshotId() > history.header().firstRetainedSnapshotId()) {
-        visitRemovedPaths(snapshots.get(index - 1), snapshots.get(index), paths::add);
+        visitRemovedPaths(
+            snapshots.get(index - 1),
+            snapshots.get(index),
+            TableState::visitObjectPaths,
+            paths::add);
       }
     }
     return paths;
   }
 
   private static void visitRemovedPaths(
-      SnapshotState before, SnapshotState after, Consumer<String> consumer) {
+      SnapshotState before,
+      SnapshotState after,
+      BiConsumer<TableState, Consumer<String>> tableVisitor,
+      Consumer<String> consumer) {
     for (TableUpdate update : Objects.requireNonNull(after.commit()).updates()) {
       if (update.removesAllFiles()) {
-        before.getTable(update.tableId()).visitObjectPaths(consumer);
+        tableVisitor.accept(before.getTable(update.tableId()), consumer);
         continue;
       }
       update.removedFiles().forEach(removed -> consumer.accept(removed.file().path()));
