@@ -231,9 +231,13 @@ final class CatalogTables {
     return environment.listReadableTables().stream();
   }
 
-  /** Table ids have up to 52 bits, and an OID must fit in 31. */
+  /**
+   * Table ids have up to 52 bits, and an OID must fit in 31. A restore advances the ids by a
+   * multiple of a billion; a modulus of the golden ratio times that keeps the resulting ranges
+   * apart.
+   */
   static long computeOid(long tableId) {
-    return FIRST_TABLE_OID + tableId % 1_999_999_973L;
+    return FIRST_TABLE_OID + tableId % 1_618_033_989L;
   }
 
   static long computeOid(ViewDefinition view) {
