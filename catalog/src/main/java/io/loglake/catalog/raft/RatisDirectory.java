@@ -111,6 +111,17 @@ final class RatisDirectory {
     DurableFiles.forceFile(logDirectory);
   }
 
+  /** A killed process may have left entries that Ratis would load although they are not durable. */
+  void forceLogSegments() throws IOException {
+    if (Files.isDirectory(logDirectory)) {
+      for (Path path : MoreFiles.listFiles(logDirectory)) {
+        if (LogSegmentPath.matchLogSegment(path) != null) {
+          DurableFiles.forceFile(path);
+        }
+      }
+    }
+  }
+
   /** Flushes directories, and the snapshot files that Ratis installs without flushing. */
   void forceStorage() throws IOException {
     for (Path path : MoreFiles.listFiles(snapshotDirectory)) {

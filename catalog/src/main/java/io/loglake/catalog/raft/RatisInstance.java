@@ -109,6 +109,7 @@ final class RatisInstance implements AutoCloseable {
         witnessed.map(VolatileProgressFile.Content::progress).orElse(Progress.EMPTY).term());
     directory.deletePartialSnapshots();
     storedLogId = directory.readLogId();
+    directory.forceLogSegments();
     server.start();
     validateStorage();
     directory.forceStorage();
