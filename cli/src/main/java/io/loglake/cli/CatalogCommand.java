@@ -1,8 +1,14 @@
 package io.loglake.cli;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.ReplayProgress;
 import io.loglake.catalog.RestoreOptions;
+import io.loglake.core.cluster.NodeInfo;
+import io.loglake.core.cluster.Role;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.ClusterLocation;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +21,9 @@ import picocli.CommandLine.Spec;
 /** {@code loglake catalog}: disaster recovery of the catalog. */
 @Command(name = "catalog", description = "Recover the catalog.")
 final class CatalogCommand {
+  private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration REPLAY_POLL_INTERVAL = Duration.ofMillis(100);
+
   @Spec private @Nullable CommandSpec specification;
 
   @Command(
@@ -58,6 +67,32 @@ final class CatalogCommand {
                   options, Objects.requireNonNull(specification).commandLine().getOut()::println)
               .orElse("the catalog's own state, which no backup is newer than");
       Objects.requireNonNull(specification).commandLine().getOut().println("Restored " + source);
+      long pendingCount = awaitReplay(connection.getCatalog());
+      if (pendingCount > 0) {
+        Objects.requireNonNull(specification)
+            .commandLine()
+            .getOut()
+            .println(
+                "Some tables fail with 58030 until writers have read the records since the backup again: tableCount="
+                    + pendingCount);
+      }
+    }
+  }
+
+  /** Returns the number of tables that are not yet readable. */
+  private static long awaitReplay(Catalog catalog) {
+    long deadlineNanos = System.nanoTime() + REPLAY_TIMEOUT.toNanos();
+    while (true) {
+      long pendingCount =
+          ReplayProgress.listAll(catalog).stream().filter(ReplayProgress::isPending).count();
+      boolean hasWriter =
+          catalog.getNodes().stream()
+              .anyMatch(
+                  node -> node.roles().contains(Role.WRITER) && node.state() == NodeInfo.State.UP);
+      if (pendingCount == 0 || !hasWriter || System.nanoTime() - deadlineNanos > 0) {
+        return pendingCount;
+      }
+      Uninterruptibles.sleepUninterruptibly(REPLAY_POLL_INTERVAL);
     }
   }
 }

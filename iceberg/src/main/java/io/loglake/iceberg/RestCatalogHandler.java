@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsExchange;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.ReplayProgress;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableSnapshot;
@@ -164,6 +165,7 @@ public final class RestCatalogHandler implements HttpHandler {
             "User \"%s\" has no SELECT privilege on table \"%s\""
                 .formatted(user.userName(), tableName));
       }
+      ReplayProgress.checkComplete(snapshot, table.getDefinition());
       S3Credentials.AccessKey key = credentials.issueKey(table.getDefinition(), user);
       String endpoint =
           (exchange instanceof HttpsExchange ? "https://" : "http://")

@@ -10,6 +10,7 @@ import com.google.common.hash.Hashing;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.backup.RestoredProperties;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -291,6 +292,7 @@ final class ImportHistory {
           && relation == Relation.SAME_FILE
           && longer.areAllRecordsSaved()
           && !KafkaImportMigration.isUnconfirmed(entry)) {
+        requireNoOmittedRows(entry.key());
         return longer.content().fileName();
       }
       // At exactly half, the hash of all records differs, which a truncated last line can explain.
@@ -331,7 +333,23 @@ final class ImportHistory {
     synchronizeCatalog();
     Catalog.Property property = catalog.getProperties(key).get(key);
     requireSamePrefix(TableProperties.getImportPrefix(catalog, table.tableId()));
+    requireNoOmittedRows(key);
     return Optional.ofNullable(property).map(found -> new Entry(key, found));
+  }
+
+  /**
+   * Throws if the state {@code key} had saved records when a restore omitted files of the table.
+   */
+  private void requireNoOmittedRows(String key) {
+    if (openProperty(RestoredProperties.getOmittedImportKey(key)).read().value()
+            instanceof ImportState state
+        && state.committed().nextIndex() > state.content().startIndex()) {
+      throw new LogLakeException(
+          ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          ("Table %s may lack rows of %s, which was imported before a restore with --omit-missing-files;"
+                  + " delete those that remain, and, %s")
+              .formatted(table.name(), state.content().fileName(), NEW_ID_HINT));
+    }
   }
 
   /**

@@ -26,6 +26,13 @@ public final class TableProperties {
     }
   }
 
+  /** Returns once a backup holds the source positions that RESUME INGEST has moved. */
+  public static void backUpResume(Catalog catalog, long tableId) {
+    catalog.changeDefinitions(
+        batch ->
+            batch.setProperty(getKeyPrefix(tableId) + "resume_id", UUID.randomUUID().toString()));
+  }
+
   /** Returns the property version of the last {@link #recordResume}, or 0. */
   public static long getResumeVersion(Catalog catalog, long tableId) {
     String key = getResumeKey(tableId);

@@ -1,6 +1,7 @@
 package io.loglake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
@@ -16,6 +17,7 @@ import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.postgresql.util.PSQLException;
 
 /** Loses and restores the catalog twice, on either kind of store, while the query node runs. */
 final class RestoreScenario {
@@ -77,7 +79,16 @@ final class RestoreScenario {
       Futures.await(store.writeObject(copyPath, oldBackup));
       tool.getCatalog().restoreBackup(copyPath);
       cluster.execute("ALTER TABLE orders ADD COLUMN price DOUBLE PRECISION");
+      assertThatThrownBy(() -> cluster.execute("DELETE FROM orders WHERE id < 500"))
+          .hasMessageContaining("may lack rows");
       cluster.getLocalCluster().startNodes(List.of("writer-1"));
+
+      List<String> firstAnswer =
+          await()
+              .atMost(TestCluster.TIMEOUT)
+              .ignoreException(PSQLException.class)
+              .until(() -> cluster.queryRows("SELECT count(*) FROM orders"), _ -> true);
+      assertThat(firstAnswer).containsExactly("1000");
 
       assertCountsUpperHalf(cluster, "price");
     }
@@ -97,10 +108,23 @@ final class RestoreScenario {
         .until(
             () ->
                 cluster.queryRows("SELECT node_id FROM system.nodes").size()
-                        == nodes.getNodeIds().stream()
-                            .flatMap(nodeId -> nodes.findProcess(nodeId).stream())
-                            .count()
-                    && cluster.queryRows("SHOW TABLES").isEmpty());
+                    == nodes.getNodeIds().stream()
+                        .flatMap(nodeId -> nodes.findProcess(nodeId).stream())
+                        .count());
+    for (String sql :
+        List.of(
+            "SHOW TABLES",
+            "SELECT * FROM orders",
+            "SELECT * FROM system.users",
+            "DROP USER IF EXISTS reader",
+            "CREATE TABLE scratch (id BIGINT) WITH (source = 'none')")) {
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> cluster.execute(sql))
+                      .hasMessageContaining("loglake catalog restore"));
+    }
   }
 
   /** Repeated scans make the query node cache {@code column}. */

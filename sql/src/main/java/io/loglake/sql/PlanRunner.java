@@ -153,6 +153,11 @@ final class PlanRunner implements SubplanRunner, AutoCloseable {
             node -> {
               if (node instanceof PlanNode.Input input) {
                 inputs.set(input.inputId(), loadInput(input.inputId(), plan, loadedInputs));
+              } else if (node instanceof PlanNode.TableScan scan) {
+                environment
+                    .getSnapshot()
+                    .findTable(scan.tableId())
+                    .ifPresent(table -> ReplayCheck.requireComplete(environment, table));
               }
             });
     PlanExecutor.Execution execution =

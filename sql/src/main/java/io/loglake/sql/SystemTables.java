@@ -178,7 +178,9 @@ final class SystemTables {
                 indexes ->
                     new RejectedRecordStream(
                         objectStore,
-                        environment.readTableContents(),
+                        environment.readTableContents().stream()
+                            .map(table -> ReplayCheck.requireComplete(environment, table))
+                            .toList(),
                         indexes,
                         Cancellation.CONTEXT.get())));
   }

@@ -2,6 +2,7 @@ package io.loglake.sql;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -53,8 +54,10 @@ public record UserAccount(
 
   /** Reflects every acknowledged change. Blocks; throws {@code UNAVAILABLE} without a quorum. */
   public static Optional<UserAccount> findLatestUser(Catalog catalog, String name) {
-    catalog.openLatestSnapshot().close();
-    return findUser(catalog, name);
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      return Optional.ofNullable(snapshot.getProperties(KEY_PREFIX + name).get(KEY_PREFIX + name))
+          .map(property -> decode(property.value()));
+    }
   }
 
   /** Parses a property value and rejects an unknown format version. */

@@ -4,6 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -91,11 +92,13 @@ final class UserDirectory {
   }
 
   List<UserAccount> listAccounts() {
-    return Stream.concat(
-            Stream.of(ADMIN),
-            catalog.getProperties(UserAccount.KEY_PREFIX).values().stream()
-                .map(property -> UserAccount.decode(property.value())))
-        .toList();
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      return Stream.concat(
+              Stream.of(ADMIN),
+              snapshot.getProperties(UserAccount.KEY_PREFIX).values().stream()
+                  .map(property -> UserAccount.decode(property.value())))
+          .toList();
+    }
   }
 
   static void validateCommand(Command.DefineUser command, boolean userExists) {

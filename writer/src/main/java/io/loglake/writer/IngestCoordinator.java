@@ -45,12 +45,14 @@ final class IngestCoordinator implements AutoCloseable {
   /** This many writers compete for the lease in every round, and about as many random others. */
   private static final int CANDIDATE_COUNT = 3;
 
+  private static final Duration REPLAY_CHECK_INTERVAL = Duration.ofMillis(500);
+
   private final WriterContext context;
   private final TopicTrimmer trimmer;
   private final SegmentRoller roller;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().daemon().name("ingest-coordinator-", 0).factory());
+          3, Thread.ofPlatform().daemon().name("ingest-coordinator-", 0).factory());
   private final Map<Long, TableCoordinator> coordinators = new HashMap<>();
   private final Map<Long, List<Meter>> gauges = new HashMap<>();
   private Map<String, Integer> lastWriters = Map.of();
@@ -76,6 +78,14 @@ final class IngestCoordinator implements AutoCloseable {
           }
         },
         TRIM_INTERVAL);
+    var replayMonitor = new ReplayMonitor(context.catalog(), context.topics());
+    scheduleRepeatedly(
+        () -> {
+          if (holdsLease) {
+            replayMonitor.updateReplays();
+          }
+        },
+        REPLAY_CHECK_INTERVAL);
   }
 
   @Override

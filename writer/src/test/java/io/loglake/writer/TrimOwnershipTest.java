@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.backup.RestoredProperties;
 import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.config.Settings;
 import java.util.Map;
@@ -24,6 +25,16 @@ class TrimOwnershipTest {
 
     assertThat(TrimOwnership.allowsTrimming(original, settings)).isTrue();
     assertThat(TrimOwnership.allowsTrimming(restored, settings)).isFalse();
+  }
+
+  @Test
+  void allowsAnExternalKafkaAfterARestoreIntoTheOriginalCluster() {
+    original.compareAndSetProperty(RestoredProperties.ORIGINAL_CLUSTER_KEY, 0, "");
+
+    assertThat(
+            TrimOwnership.allowsTrimming(
+                restored, new Settings(Map.of("kafka.bootstrap_servers", "kafka:9092"))))
+        .isTrue();
   }
 
   @Test

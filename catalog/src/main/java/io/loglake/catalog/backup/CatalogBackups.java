@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -181,6 +182,22 @@ public final class CatalogBackups {
                   commit == null ? "unknown" : Instant.ofEpochMilli(commit.committedAtMillis()),
                   nodes.stream().map(NodeInfo::nodeId).toList()));
     }
+  }
+
+  /** Returns whether both lists have a node with the same id and address. */
+  public static boolean shareNode(List<NodeInfo> backupNodes, List<NodeInfo> currentNodes) {
+    return shareKey(backupNodes, currentNodes, node -> node.nodeId() + "@" + node.rpcAddress());
+  }
+
+  /** Returns whether both lists have a node with the same blob disk, or a copy of it. */
+  public static boolean shareDisk(List<NodeInfo> backupNodes, List<NodeInfo> currentNodes) {
+    return shareKey(backupNodes, currentNodes, NodeInfo::getBlobDiskId);
+  }
+
+  private static boolean shareKey(
+      List<NodeInfo> left, List<NodeInfo> right, Function<NodeInfo, String> keyFunction) {
+    Set<String> keys = left.stream().map(keyFunction).collect(Collectors.toSet());
+    return right.stream().map(keyFunction).anyMatch(key -> !key.isEmpty() && keys.contains(key));
   }
 
   private static List<NodeInfo> listBlobNodes(CatalogState.Image image) {

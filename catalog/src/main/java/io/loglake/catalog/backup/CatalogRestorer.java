@@ -1,7 +1,7 @@
 package io.loglake.catalog.backup;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
-import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Incarnation;
 import io.loglake.catalog.RestoreOptions;
 import io.loglake.catalog.state.CatalogCodec;
@@ -19,9 +19,7 @@ import io.loglake.core.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Loads a backup into a catalog, which becomes the owner of the backup's objects. */
 public final class CatalogRestorer {
   private static final int PART_BYTES = 1 << 20;
+  private static final List<String> DEFINITION_KEY_PREFIXES = List.of("user/", "view/");
 
   private final CatalogState state;
   private final ObjectStore objectStore;
@@ -58,6 +57,7 @@ public final class CatalogRestorer {
   public Optional<String> restoreBackup(RestoreOptions options, Runnable renewalWaiter) {
     String requestedPath = options.backupPath();
     state.checkRestorable();
+    checkNoDefinitions();
     Optional<String> path = selectBackup(requestedPath);
     String storageId =
         path.map(CatalogBackups::parseStorageId).orElse(state.getHeader().storageId());
@@ -83,9 +83,15 @@ public final class CatalogRestorer {
           "A running cluster owns the files of this backup; stop it, or restore from a copy of the object store: storageId="
               + storageId);
     }
-    if (requestedPath == null && path.isPresent()) {
-      backups.checkNewestBackup(path.get(), image);
+    if (requestedPath == null) {
+      // The catalog's own state is selected only if it continues the newest backup.
+      Optional<String> newestPath =
+          path.or(() -> Optional.ofNullable(state.getHeader().backupPath()));
+      if (newestPath.isPresent()) {
+        backups.checkNewestBackup(newestPath.get(), image);
+      }
     }
+    checkNoDefinitions();
     Claim claim =
         createClaim(
             Longs.max(
@@ -174,18 +180,24 @@ public final class CatalogRestorer {
         new SnapshotState.Image(image.baseSnapshot().snapshotId(), tables.getTables(), null),
         List.of(),
         image.nodes(),
-        options.isClone() ? createCloneProperties(image) : image.properties(),
+        RestoredProperties.createProperties(image, tables, options, state),
         image.finalPositions());
   }
 
-  /** A clone keeps the Kafka cluster that its own nodes have registered. */
-  private Map<String, Catalog.Property> createCloneProperties(CatalogState.Image image) {
-    Map<String, Catalog.Property> properties = new TreeMap<>(image.properties());
-    properties.keySet().removeIf(key -> key.startsWith(RestoreOptions.KAFKA_PROPERTY_PREFIX));
-    if (!image.header().storageId().equals(state.getHeader().storageId())) {
-      properties.putAll(state.getProperties(RestoreOptions.KAFKA_PROPERTY_PREFIX));
+  /**
+   * A catalog that could not be told from that of a new cluster may have acknowledged definitions.
+   */
+  private void checkNoDefinitions() {
+    List<String> keys =
+        DEFINITION_KEY_PREFIXES.stream()
+            .flatMap(prefix -> state.getProperties(prefix).keySet().stream())
+            .toList();
+    if (!keys.isEmpty() && !state.getHeader().needsRestore()) {
+      throw new LogLakeException(
+          ErrorCode.DUPLICATE_OBJECT,
+          "Restore needs a catalog without users and views; drop them first: keys="
+              + Iterables.limit(keys, 10));
     }
-    return properties;
   }
 
   private void reportAbsentKafkaNodes(CatalogState.Image image) {

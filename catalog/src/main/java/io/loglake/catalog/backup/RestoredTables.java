@@ -32,6 +32,7 @@ public final class RestoredTables {
   private final RestoreOptions options;
   private final Set<String> storedPaths;
   private final List<TableState.Image> tables = new ArrayList<>();
+  private final List<TableState> partialTables = new ArrayList<>();
   private final List<String> omissions = new ArrayList<>();
   private final List<String> refusals = new ArrayList<>();
 
@@ -63,6 +64,11 @@ public final class RestoredTables {
 
   List<TableState.Image> getTables() {
     return tables;
+  }
+
+  /** Returns the tables that are restored without some of their files. */
+  List<TableState> getPartialTables() {
+    return partialTables;
   }
 
   /** Returns a message for each table that is omitted in whole or in part. */
@@ -100,7 +106,7 @@ public final class RestoredTables {
     var listing =
         options.partialTableNames().isEmpty()
             ? store.listObjects(prefix)
-            : store.listObjectsFromQuorum(prefix);
+            : store.listObjectsFromQuorum(prefix, Set.of());
     Set<String> paths =
         Futures.await(listing).stream()
             .map(ObjectStore.ObjectInfo::path)
@@ -130,7 +136,8 @@ public final class RestoredTables {
       tables.add(table.toImage());
     } else if (options.partialTableNames().contains(name)) {
       omissions.add("Omitted missing files: " + describeFiles(table, files, rejectedFiles));
-      tables.add(removeFiles(table, files, rejectedFiles).toImage());
+      partialTables.add(removeFiles(table, files, rejectedFiles));
+      tables.add(partialTables.getLast().toImage());
     } else {
       refusals.add(
           "--omit-missing-files %1$s or --omit-table %1$s: %2$s"

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.CatalogSettings;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Incarnation;
 import io.loglake.catalog.RestoreOptions;
 import io.loglake.catalog.backup.CatalogBackups;
@@ -94,6 +95,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   private final ReadQueue reads;
   private final LeaderCaller leaderCaller;
   private final HeartbeatSender heartbeatSender;
+  private final EmptiedCatalogCheck emptiedCatalogCheck;
   private volatile QuorumReader.LeaderClock leaderClock = new QuorumReader.LeaderClock(-1, 0, 0);
   private volatile @Nullable String lastReadFailure;
   private int pollIndex;
@@ -116,6 +118,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     this.relay = new Relay(state);
     this.router = new MemberRouter(addresses, rpcClient);
     this.objectStore = objectStore;
+    this.emptiedCatalogCheck = new EmptiedCatalogCheck(state, objectStore);
     this.quorumReader = new QuorumReader(addresses, router);
     this.requestTimeout = context.settings().get(CatalogSettings.REQUEST_TIMEOUT);
     this.claimInterval = context.settings().get(CatalogSettings.CLAIM_INTERVAL);
@@ -274,8 +277,41 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   }
 
   @Override
+  public CatalogSnapshot openLatestSnapshot() {
+    return addEmptiedCheck(super.openLatestSnapshot());
+  }
+
+  @Override
+  public CatalogSnapshot openSnapshot(long snapshotId) {
+    return addEmptiedCheck(super.openSnapshot(snapshotId));
+  }
+
+  /** The check is deferred, because nodes start and are listed before a restore. */
+  private CatalogSnapshot addEmptiedCheck(CatalogSnapshot snapshot) {
+    CatalogState.Header header = state.getHeader();
+    if (snapshot.getSnapshotId() == 0 && isRestored()) {
+      snapshot.close();
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE, "The catalog was restored during the request");
+    }
+    return EmptiedCatalogCheck.isUnused(header, snapshot.getSnapshotId())
+        ? new CheckedSnapshot(
+            snapshot, () -> emptiedCatalogCheck.checkNewCluster(header.storageId()))
+        : snapshot;
+  }
+
+  @Override
+  protected void checkNotEmptied() {
+    CatalogState.Header header = state.getHeader();
+    if (EmptiedCatalogCheck.isUnused(header, state.getLatestSnapshot().snapshotId())) {
+      emptiedCatalogCheck.checkNewCluster(header.storageId());
+    }
+  }
+
+  @Override
   public List<SnapshotSummary> listSnapshots() {
     synchronizeActiveReplica();
+    checkNotEmptied();
     return summaryFetcher.fetchSummaries();
   }
 

@@ -56,6 +56,9 @@ public abstract class AbstractCatalog implements Catalog {
     state.getHeader().checkNotSuspended();
   }
 
+  /** Throws {@code UNAVAILABLE} if the catalog lost its definitions and awaits their restore. */
+  protected void checkNotEmptied() {}
+
   /** Returns once a backup holds every transaction of {@code incarnation} committed so far. */
   protected void awaitDefinitionBackup(Incarnation incarnation) {}
 
@@ -141,6 +144,7 @@ public abstract class AbstractCatalog implements Catalog {
   @Override
   public DefinitionBatch createValidationBatch() {
     synchronizeActiveReplica();
+    checkNotEmptied();
     return buildBatch(_ -> {});
   }
 
@@ -378,6 +382,7 @@ public abstract class AbstractCatalog implements Catalog {
     long startNanos = System.nanoTime();
     synchronizeActiveReplica();
     Incarnation incarnation = state.getIncarnation();
+    checkNotEmptied();
     // The sequence is read before the definitions, so it never covers a change that they lack.
     long sequence = state.getSequence();
     TransactionBuilder firstBatch = buildBatch(builder);

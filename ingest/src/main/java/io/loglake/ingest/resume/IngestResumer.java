@@ -82,6 +82,9 @@ public final class IngestResumer {
       Maps.filterKeys(StoppedPartition.findAll(catalog, table), expected::containsKey)
           .values()
           .forEach(stopped -> stopped.delete(catalog, tableId));
+      if (!expected.isEmpty()) {
+        TableProperties.backUpResume(catalog, tableId);
+      }
       return expected.size();
     }
   }

@@ -1,6 +1,8 @@
 package io.loglake.sql.binder;
 
 import com.google.common.collect.Lists;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.ReplayProgress;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.RowIds;
@@ -37,10 +39,13 @@ final class TableRelations {
       TableWrite write, BindEnvironment environment, ColumnAllocator allocator) {
     TableSchema schema = write.table().schema();
     List<Relation> parts = new ArrayList<>();
-    environment
-        .getSnapshot()
+    CatalogSnapshot snapshot = environment.getSnapshot();
+    snapshot
         .findTable(write.table().tableId())
-        .filter(table -> !write.truncates() && table.getRowCount() > 0)
+        .filter(_ -> !write.truncates())
+        .filter(
+            table ->
+                table.getRowCount() > 0 || ReplayProgress.isIncomplete(snapshot, write.table()))
         .ifPresent(table -> parts.add(createScan(write.table(), table.getRowCount(), allocator)));
     if (!write.insertedFiles().isEmpty()) {
       parts.add(

@@ -1,0 +1,70 @@
+package io.loglake.sql;
+
+import static io.loglake.sql.SqlFixture.assertErrorCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.ReplayProgress;
+import io.loglake.core.ErrorCode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements on a restored table whose records are still being read again. */
+final class ReplayCheckTest {
+  private final SqlFixture fixture = new SqlFixture();
+  private final long snapshotId;
+
+  ReplayCheckTest() {
+    try (CatalogSnapshot snapshot = fixture.catalog.openLatestSnapshot()) {
+      snapshotId = snapshot.getSnapshotId();
+      recordRestore(snapshot, "events");
+    }
+  }
+
+  private void recordRestore(CatalogSnapshot snapshot, String tableName) {
+    fixture.catalog.compareAndSetProperty(
+        ReplayProgress.getKey(snapshot.getTable(tableName).getDefinition().tableId()),
+        0,
+        ReplayProgress.PENDING_VALUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM events",
+        "SELECT (SELECT count(*) FROM events)",
+        "DELETE FROM events",
+        "CREATE TABLE copied AS SELECT * FROM events",
+        "SELECT * FROM system.rejected_records",
+        "DELETE FROM system.rejected_records"
+      })
+  void refusesAStatementThatReadsTheRows(String sql) {
+    assertErrorCode(fixture.session, sql, ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void refusesAnEmptyTableAlsoBesideTheTransactionsOwnRows() {
+    fixture.queryRows("CREATE TABLE numbers (id BIGINT) WITH (source = 'none')");
+    try (CatalogSnapshot snapshot = fixture.catalog.openLatestSnapshot()) {
+      recordRestore(snapshot, "numbers");
+    }
+    fixture.queryRows("BEGIN");
+    fixture.queryRows("INSERT INTO numbers VALUES (1)");
+
+    assertErrorCode(fixture.session, "SELECT * FROM numbers", ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void readsANamedSnapshotAndTheCompleteTable() {
+    fixture.queryRows("SET snapshot_id = " + snapshotId);
+    assertThat(fixture.queryRows("TABLE events")).hasSize(10);
+    fixture.queryRows("RESET snapshot_id");
+
+    ReplayProgress.listAll(fixture.catalog)
+        .getFirst()
+        .recordCompletion(fixture.catalog, snapshotId);
+
+    assertThat(fixture.queryRows("TABLE events")).hasSize(10);
+  }
+}

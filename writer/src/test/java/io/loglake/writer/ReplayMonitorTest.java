@@ -1,0 +1,84 @@
+package io.loglake.writer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.ReplayProgress;
+import io.loglake.core.table.SourcePosition;
+import io.loglake.ingest.StoppedPartition;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restored table is complete once it has the records that Kafka had after the restore. */
+class ReplayMonitorTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory, Map.of());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void completesAtASnapshotWithEveryEarlierRecord() {
+    long tableId = createPendingTable("replayed", 2);
+    new ReplayMonitor(cluster.catalog, cluster.topics).updateReplays();
+    assertThat(getReplay(tableId).isPending()).isTrue();
+
+    cluster.startWriter("writer");
+    try {
+      TestCluster.waitUntil("the replay is complete", () -> !getReplay(tableId).isPending());
+    } finally {
+      cluster.stopWriters();
+    }
+
+    try (CatalogSnapshot snapshot =
+        cluster.catalog.openSnapshot(getReplay(tableId).completeSnapshotId())) {
+      assertThat(snapshot.getTable("replayed").getRowCount()).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void doesNotWaitForAStoppedPartition() {
+    long tableId = createPendingTable("stopped", 1);
+    String topicId = cluster.topics.findTopic("stopped").orElseThrow().topicId();
+    var position = new SourcePosition(topicId, 0, 0);
+    cluster.catalog.resetSourcePositions(tableId, Map.of(), Map.of(0, position));
+    var monitor = new ReplayMonitor(cluster.catalog, cluster.topics);
+    monitor.updateReplays();
+    assertThat(getReplay(tableId).isPending()).isTrue();
+
+    new StoppedPartition(0, position, "test").publish(cluster.catalog, cluster.getTable("stopped"));
+
+    TestCluster.waitUntil(
+        "the replay is complete",
+        () -> {
+          monitor.updateReplays();
+          return !getReplay(tableId).isPending();
+        });
+  }
+
+  private static long createPendingTable(String name, int partitionCount) {
+    cluster.createTable(name, partitionCount);
+    cluster.produceIds(name, partitionCount, 0, 100);
+    long tableId = cluster.getTable(name).getDefinition().tableId();
+    cluster.catalog.compareAndSetProperty(
+        ReplayProgress.getKey(tableId), 0, ReplayProgress.PENDING_VALUE);
+    return tableId;
+  }
+
+  private static ReplayProgress getReplay(long tableId) {
+    return ReplayProgress.listAll(cluster.catalog).stream()
+        .filter(replay -> replay.tableId() == tableId)
+        .findFirst()
+        .orElseThrow();
+  }
+}
