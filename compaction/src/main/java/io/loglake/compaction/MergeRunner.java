@@ -11,12 +11,10 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.LongVector;
-import io.loglake.format.DataFileReader;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
 import io.loglake.format.IndexRebuilder;
 import io.loglake.format.RowChecksum;
-import io.loglake.format.RowRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -38,12 +36,6 @@ final class MergeRunner {
   private static final long MIN_CHUNK_BYTES = 16 << 20;
 
   /**
-   * One fetch from all inputs together is this part of the target size; two are in memory at a
-   * time.
-   */
-  private static final double FETCH_SHARE = 0.2;
-
-  /**
    * A file up to this part of the target size is copied whole, which takes twice its size in heap.
    */
   private static final double MAX_COPY_FILL = 1.5;
@@ -59,12 +51,6 @@ final class MergeRunner {
   private long droppedRowCount;
   private long droppedChecksum;
 
-  private record Input(DataFileReader reader, List<RowRange> pages) {
-    double estimateBytes() {
-      return RowRange.countRows(pages) * PageCursor.getRowBytes(reader.getFile());
-    }
-  }
-
   MergeRunner(
       MergeTask task,
       ObjectStore inputStore,
@@ -79,18 +65,28 @@ final class MergeRunner {
   }
 
   MergeTask.Result runTask() {
-    if (tryCopyInput() instanceof EncodedFile copy) {
-      Futures.await(outputStore.writeObject(copy.file().path(), copy.content()));
-      return new MergeTask.Result(List.of(copy.file()), List.of(), 0, 0);
+    try (MergeInputs inputs =
+        new MergeInputs(task, inputStore, outputStore, pathAllocator, this::checkCancellation)) {
+      if (tryCopyInput(inputs) instanceof EncodedFile copy) {
+        Futures.await(outputStore.writeObject(copy.file().path(), copy.content()));
+        return new MergeTask.Result(List.of(copy.file()), List.of(), 0, 0);
+      }
+      return mergeInputs(inputs);
     }
-    return mergeInputs();
+  }
+
+  private void checkCancellation() {
+    if (isCanceled.getAsBoolean()) {
+      throw new LogLakeException(
+          ErrorCode.QUERY_CANCELED, "Merge was canceled: tableId=" + task.tableId());
+    }
   }
 
   /**
    * Levels 1 and 2 differ only in their indexes, so a whole file that is merged with no other keeps
    * its pages.
    */
-  private @Nullable EncodedFile tryCopyInput() {
+  private @Nullable EncodedFile tryCopyInput(MergeInputs inputs) {
     DataFile file = task.inputs().getFirst();
     boolean keepsAllRows =
         task.deletedRows() == null
@@ -102,7 +98,8 @@ final class MergeRunner {
         || file.level() != 1
         || task.outputLevel() != CompactionPolicy.INDEXED_LEVEL
         || file.sizeBytes() > MAX_COPY_FILL * task.targetFileBytes()
-        || RowRange.countRows(Futures.await(openInput(file)).pages) != file.rowCount()) {
+        || inputs.exceedsHeapLimit()
+        || inputs.countRows() != file.rowCount()) {
       return null;
     }
     byte[] content =
@@ -116,43 +113,23 @@ final class MergeRunner {
         .tryCopyFile(task.schema(), task.outputLevel(), pathAllocator);
   }
 
-  private MergeTask.Result mergeInputs() {
-    List<Input> inputs =
-        task.inputs().stream().map(this::openInput).toList().stream().map(Futures::await).toList();
-    double inputBytes = inputs.stream().mapToDouble(Input::estimateBytes).sum();
-    long rowCount = inputs.stream().mapToLong(input -> RowRange.countRows(input.pages)).sum();
-
+  private MergeTask.Result mergeInputs(MergeInputs inputs) {
     long chunkBytes =
         Math.min(
-            Math.max(MIN_CHUNK_BYTES, CHUNK_BYTES_PER_INPUT * inputs.size()),
+            Math.max(MIN_CHUNK_BYTES, CHUNK_BYTES_PER_INPUT * task.inputs().size()),
             task.targetFileBytes() / 3);
     ChunkMerger merger =
         new ChunkMerger(
             task.schema(),
-            inputs.stream()
-                .map(
-                    input ->
-                        skipDeletedRows(
-                            new PageCursor(
-                                input.reader,
-                                task.schema().columns(),
-                                input.pages,
-                                (long)
-                                    (FETCH_SHARE
-                                        * task.targetFileBytes()
-                                        * input.estimateBytes()
-                                        / inputBytes))))
-                .toList(),
+            inputs.openStreams(chunkBytes).stream().map(this::skipDeletedRows).toList(),
             chunkBytes);
+    long rowCount = inputs.countRows();
     PartitionedWriter mainWriter =
         new PartitionedWriter(task, rowCount, chunkBytes, this::storeFile);
     RollingWriter outlierWriter =
         new RollingWriter(task, TimeRange.ALL, rowCount, chunkBytes, this::storeFile);
     for (List<Batch> chunk = merger.readChunk(); !chunk.isEmpty(); chunk = merger.readChunk()) {
-      if (isCanceled.getAsBoolean()) {
-        throw new LogLakeException(
-            ErrorCode.QUERY_CANCELED, "Merge was canceled: tableId=" + task.tableId());
-      }
+      checkCancellation();
       List<Batch> mainRows = new ArrayList<>();
       List<Batch> outliers = new ArrayList<>();
       chunk.forEach(batch -> routeRows(batch, mainRows, outliers));
@@ -174,23 +151,6 @@ final class MergeRunner {
             });
     Futures.await(upload);
     return new MergeTask.Result(storedFiles, returnedFiles, droppedRowCount, droppedChecksum);
-  }
-
-  private CompletableFuture<Input> openInput(DataFile file) {
-    return DataFileReader.open(inputStore, file, ReadPriority.BACKGROUND)
-        .thenCompose(
-            reader -> {
-              var pages =
-                  task.buckets().stream()
-                      .map(buckets -> reader.findPages(buckets, ReadPriority.BACKGROUND))
-                      .toList();
-              return CompletableFuture.allOf(pages.toArray(CompletableFuture[]::new))
-                  .thenApply(
-                      _ ->
-                          new Input(
-                              reader,
-                              pages.stream().flatMap(future -> future.join().stream()).toList()));
-            });
   }
 
   /**

@@ -10,7 +10,6 @@ import io.loglake.format.DataFileReader;
 import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,17 +19,21 @@ import org.jspecify.annotations.Nullable;
 final class PageCursor implements BatchStream {
   private final DataFileReader reader;
   private final List<Column> columns;
-  private final Deque<RowRange> unfetchedPages;
-  private final long windowRows;
+  private final List<RowRange> pages;
+  private final long[] pageBytes;
+  private final long windowBytes;
+  private final Deque<FetchedRows> pageParts = new ArrayDeque<>();
   private final Deque<FetchedRows> fetchedPages = new ArrayDeque<>();
+  private int fetchedPageCount;
   private @Nullable CompletableFuture<FetchedRows> nextWindow;
 
   /** One request fetches about {@code windowBytes} of {@code pages}, and at least one page. */
   PageCursor(DataFileReader reader, List<Column> columns, List<RowRange> pages, long windowBytes) {
     this.reader = reader;
     this.columns = columns;
-    unfetchedPages = new ArrayDeque<>(pages);
-    windowRows = Math.max(1, (long) (windowBytes / getRowBytes(reader.getFile())));
+    this.pages = pages;
+    this.windowBytes = windowBytes;
+    pageBytes = Futures.await(reader.measureFetchHeap(columns, pages, ReadPriority.BACKGROUND));
     fetchNextWindow();
   }
 
@@ -40,20 +43,23 @@ final class PageCursor implements BatchStream {
 
   @Override
   public @Nullable Batch readBatch() {
-    if (fetchedPages.isEmpty() && nextWindow != null) {
+    if (pageParts.isEmpty() && fetchedPages.isEmpty() && nextWindow != null) {
       fetchedPages.addAll(Futures.await(nextWindow).splitByPage());
       fetchNextWindow();
     }
-    return fetchedPages.isEmpty() ? null : fetchedPages.remove().decodeBatch();
+    if (pageParts.isEmpty() && !fetchedPages.isEmpty()) {
+      pageParts.addAll(fetchedPages.remove().splitByDecodedSize());
+    }
+    return pageParts.isEmpty() ? null : pageParts.remove().decodeBatch();
   }
 
   private void fetchNextWindow() {
-    List<RowRange> window = new ArrayList<>();
-    for (long rowCount = 0;
-        rowCount < windowRows && !unfetchedPages.isEmpty();
-        rowCount += window.getLast().getRowCount()) {
-      window.add(unfetchedPages.remove());
+    int start = fetchedPageCount;
+    long sizeBytes = 0;
+    while (fetchedPageCount < pages.size() && sizeBytes <= windowBytes) {
+      sizeBytes += pageBytes[fetchedPageCount++];
     }
+    List<RowRange> window = pages.subList(start, fetchedPageCount);
     nextWindow =
         window.isEmpty() ? null : reader.fetchRows(columns, window, ReadPriority.BACKGROUND);
   }

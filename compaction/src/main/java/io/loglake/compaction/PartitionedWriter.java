@@ -44,11 +44,29 @@ final class PartitionedWriter {
     List<List<Batch>> partitions = DayPartitioner.partitionRows(task.schema(), batches, boundaries);
     for (int index = 0; index < writers.size(); index++) {
       writers.get(index).addChunk(partitions.get(index));
+      enforceLimit(
+          RollingWriter::estimatePendingHeapBytes,
+          RollingWriter.computeMaxPendingHeapBytes(chunkBytes),
+          this::writePendingRows);
+      enforceFileHeapLimit();
     }
-    enforceLimit(RollingWriter::getPendingBytes, chunkBytes, RollingWriter::writePendingRows);
+    enforceLimit(RollingWriter::getPendingBytes, chunkBytes, this::writePendingRows);
     enforceLimit(
         RollingWriter::getEncodedBytes,
         (long) (RollingWriter.MAX_FILL * task.targetFileBytes()),
+        RollingWriter::closeFile);
+  }
+
+  private void writePendingRows(RollingWriter writer) {
+    writer.writePendingRows();
+    enforceFileHeapLimit();
+  }
+
+  /** Each open file has a state for each column, so this follows every write that may open one. */
+  private void enforceFileHeapLimit() {
+    enforceLimit(
+        RollingWriter::estimateFileHeapBytes,
+        RollingWriter.computeMaxHeapBytes(task.targetFileBytes()),
         RollingWriter::closeFile);
   }
 

@@ -11,11 +11,23 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts consecutive chunks of rows and writes them to as many files as their size needs. */
 final class RollingWriter {
   /** A file is closed at this multiple of the target size, however few rows remain. */
   static final double MAX_FILL = 1.7;
+
+  /**
+   * A file is also closed once its pages take this multiple of the target size in heap. That takes
+   * very many very short pages, and the file is then still too large to be merged as a small one.
+   */
+  private static final double MAX_HEAP_FILL = 2.5;
+
+  private static final long MIN_HEAP_LIMIT_BYTES = 32 << 20;
+
+  /** The heap of a vector without its values, which is most of a batch of few, wide rows. */
+  private static final int VECTOR_HEAP_BYTES = 96;
 
   private final MergeTask task;
 
@@ -25,7 +37,9 @@ final class RollingWriter {
   private final List<Batch> pendingBatches = new ArrayList<>();
   private long pendingBytes;
   private long remainingRowCount;
-  private DataFileWriter writer;
+
+  /** Null until the current file has a row. */
+  private @Nullable DataFileWriter writer;
 
   /**
    * Rows outside {@code times} are skipped. {@code fileConsumer} receives each full file; {@link
@@ -42,43 +56,64 @@ final class RollingWriter {
     remainingRowCount = maxRowCount;
     this.chunkBytes = chunkBytes;
     this.fileConsumer = fileConsumer;
-    writer = new DataFileWriter(task.schema(), task.outputLevel());
+  }
+
+  static long computeMaxPendingHeapBytes(long chunkBytes) {
+    return Math.max(MIN_HEAP_LIMIT_BYTES, 2 * chunkBytes);
+  }
+
+  static long computeMaxHeapBytes(long targetFileBytes) {
+    return Math.max(MIN_HEAP_LIMIT_BYTES, (long) (MAX_HEAP_FILL * targetFileBytes));
   }
 
   /** Adds rows that all follow the rows of earlier calls in sort order. */
   void addChunk(List<Batch> batches) {
     pendingBatches.addAll(batches);
     pendingBytes += VectorSlice.estimateFlatBytes(batches);
-    if (pendingBytes >= chunkBytes / 2) {
+    if (pendingBytes >= chunkBytes / 2
+        || estimatePendingHeapBytes() >= computeMaxPendingHeapBytes(chunkBytes)) {
       writePendingRows();
     }
   }
 
   Optional<DataFileWriter> finish() {
     writePendingRows();
-    return writer.getRowCount() == 0 ? Optional.empty() : Optional.of(writer);
+    return Optional.ofNullable(writer);
   }
 
   long getPendingBytes() {
     return pendingBytes;
   }
 
+  long estimatePendingHeapBytes() {
+    return pendingBytes
+        + (long) VECTOR_HEAP_BYTES * pendingBatches.size() * task.schema().columns().size();
+  }
+
   long getEncodedBytes() {
-    return writer.getRowCount() == 0 ? 0 : writer.getSizeBytes();
+    return writer == null ? 0 : writer.getSizeBytes();
+  }
+
+  long estimateFileHeapBytes() {
+    return writer == null ? 0 : writer.estimateHeapBytes();
   }
 
   /** Passes the encoded rows, if any, to the consumer. Pending rows go to the next file. */
   void closeFile() {
-    if (writer.getRowCount() > 0) {
+    if (writer != null) {
       fileConsumer.accept(writer);
-      writer = new DataFileWriter(task.schema(), task.outputLevel());
+      writer = null;
     }
   }
 
   /** A file grows past the target size if that avoids a small last file. */
   private boolean isFileFull() {
+    if (writer == null) {
+      return false;
+    }
     double fill = (double) writer.getSizeBytes() / task.targetFileBytes();
     return fill >= MAX_FILL
+        || writer.estimatePageHeapBytes() >= computeMaxHeapBytes(task.targetFileBytes())
         || (fill >= 1 && fill * remainingRowCount / writer.getRowCount() >= 0.5);
   }
 
@@ -116,6 +151,9 @@ final class RollingWriter {
     for (int start = 0, end; start < rowCount; start = end) {
       if (isFileFull()) {
         closeFile();
+      }
+      if (writer == null) {
+        writer = new DataFileWriter(task.schema(), task.outputLevel());
       }
       end = start + (int) Math.min(rowCount - start, maxStepRows);
       writer.appendRows(pendingBatches, Arrays.copyOfRange(positions, start, end));

@@ -43,6 +43,12 @@ final class ColumnChunkWriter {
   private static final List<ValueLayout> CODE_LAYOUTS =
       List.of(ValueLayout.PACKED_CODES, ValueLayout.CODE_RUNS);
 
+  /** The heap of an empty writer. */
+  private static final int BASE_HEAP_BYTES = 2048;
+
+  /** The heap of a page's header and bounds, which exceeds that of a short page's content. */
+  private static final int PAGE_HEAP_BYTES = 256;
+
   private final Leaf leaf;
   private final DictionaryBuilder dictionary;
   private final ValueBounds bounds;
@@ -52,7 +58,7 @@ final class ColumnChunkWriter {
   private final List<byte[]> pages = new ArrayList<>();
   private final List<DataPageHeader> pageHeaders = new ArrayList<>();
   private final Set<Encoding> usedEncodings = EnumSet.of(Encoding.RLE);
-  private final PageLevels levels;
+  private PageLevels levels;
   private byte[] dictionaryPage = new byte[0];
   private int dictionaryPageCount;
 
@@ -61,13 +67,13 @@ final class ColumnChunkWriter {
   private long uncompressedBytes;
   private long sizeBytes;
 
-  ColumnChunkWriter(Leaf leaf, int level, int maxDictionaryBytes, double decodingWeight) {
+  ColumnChunkWriter(Leaf leaf, int level, DictionaryBuilder dictionary, double decodingWeight) {
     manyKeySelector = new EncodingSelector(level, decodingWeight);
     singleKeySelector = new EncodingSelector(level, decodingWeight);
     selector = manyKeySelector;
     this.leaf = leaf;
     levels = new PageLevels(leaf);
-    dictionary = new DictionaryBuilder(maxDictionaryBytes, level > 0);
+    this.dictionary = dictionary;
     bounds = new ValueBounds(leaf.type());
   }
 
@@ -76,6 +82,20 @@ final class ColumnChunkWriter {
         + (dictionaryPage.length == 0
             ? dictionary.getEntries().offsets()[dictionary.getEntries().size()]
             : 0);
+  }
+
+  long estimatePageHeapBytes() {
+    return sizeBytes + (long) PAGE_HEAP_BYTES * pages.size();
+  }
+
+  long estimateHeapBytes() {
+    return BASE_HEAP_BYTES + estimatePageHeapBytes() + dictionary.estimateHeapBytes();
+  }
+
+  /** Frees the buffers that have grown to the largest page, of which each column has its own. */
+  void releaseBuffers() {
+    levels = new PageLevels(leaf);
+    scratch = new int[0];
   }
 
   DataPageHeader getPageHeader(int page) {

@@ -28,6 +28,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
 
 /**
  * Reads one data file. Opening reads only the footer; index segments and dictionaries are read on
@@ -35,6 +36,8 @@ import org.apache.parquet.format.Encoding;
  * may complete on an I/O thread; {@link FetchedRows} decodes on the thread that calls it.
  */
 public final class DataFileReader {
+  private static final int MAX_PAGE_HEADER_BYTES = 64;
+
   private final ObjectStore store;
   private final DataFile file;
   private final FileDirectory directory;
@@ -138,6 +141,53 @@ public final class DataFileReader {
         ? CompletableFuture.completedFuture(PageTotals.ZERO)
         : selectPages(rows, priority)
             .thenApply(selection -> selection.measurePages(listChunkIds(columns)));
+  }
+
+  /**
+   * Returns the heap of the compressed pages of each of {@code rows}, which are ascending, disjoint
+   * and not empty.
+   */
+  public CompletableFuture<long[]> measureFetchHeap(
+      List<Column> columns, List<RowRange> rows, ReadPriority priority) {
+    return selectPages(rows, priority)
+        .thenApply(selection -> selection.measureFetchHeap(listChunkIds(columns), rows));
+  }
+
+  /**
+   * Returns the most heap that a new reader retains once it has read {@code columns} of {@code
+   * buckets}. Reads only the headers of the dictionaries, which compression can shrink a
+   * thousandfold.
+   */
+  public CompletableFuture<Long> measureRetainedHeap(
+      List<Column> columns, List<BucketRange> buckets, ReadPriority priority) {
+    long segmentBytes =
+        directory.segments().stream()
+            .map(FileDirectory.Segment::buckets)
+            .filter(range -> buckets.stream().anyMatch(range::overlaps))
+            .mapToLong(
+                range ->
+                    IndexSegment.computeSizeBytes(
+                        directory.chunks().size(), IndexSegment.PAGE_COUNT, range.getBucketCount()))
+            .sum();
+    List<ByteRange> headers =
+        listChunkIds(columns).stream()
+            .map(directory.chunks()::get)
+            .filter(chunk -> chunk.dictionaryBytes() > 0)
+            .map(
+                chunk ->
+                    new ByteRange(
+                        chunk.offset(), Math.min(chunk.dictionaryBytes(), MAX_PAGE_HEADER_BYTES)))
+            .toList();
+    return readRanges(headers, priority)
+        .thenApply(
+            parts ->
+                segmentBytes
+                    + decoder.decode(
+                        _ ->
+                            parts.stream()
+                                .map(part -> PageCodec.readHeader(part, 0, part.length))
+                                .mapToLong(PageHeader::getUncompressed_page_size)
+                                .sum()));
   }
 
   private CompletableFuture<PageSelection> selectPages(List<RowRange> rows, ReadPriority priority) {

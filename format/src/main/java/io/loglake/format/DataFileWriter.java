@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Futures;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
+import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
@@ -55,6 +56,15 @@ public final class DataFileWriter {
   public static final int COMPACTED_PAGE_ROWS = 4096;
   private static final int COMPACTED_DICTIONARY_BYTES = 1 << 20;
 
+  /**
+   * The limit of all dictionaries of a file, which its writer and each reader hold decoded. Text
+   * columns get equal shares.
+   */
+  private static final long MAX_TOTAL_DICTIONARY_BYTES = 32 << 20;
+
+  /** A dictionary has at most one entry for this many bytes of its share. */
+  private static final int SHARE_BYTES_PER_ENTRY = 16;
+
   private static final int INDEX_PAGE_ROWS = 2048;
 
   /** A number of rows for {@link #appendRows} that fills the pages of a secondary index. */
@@ -76,10 +86,27 @@ public final class DataFileWriter {
   private long rowChecksum;
 
   public DataFileWriter(TableSchema schema, int level) {
+    this(schema, level, MAX_TOTAL_DICTIONARY_BYTES);
+  }
+
+  /** {@code totalDictionaryBytes} can only lower the limit of all dictionaries together. */
+  public DataFileWriter(TableSchema schema, int level, long totalDictionaryBytes) {
     this.schema = schema;
     this.level = level;
     maxPageRows = level == 0 ? LEVEL_0_PAGE_ROWS : COMPACTED_PAGE_ROWS;
-    int dictionaryBytes = level == 0 ? LEVEL_0_DICTIONARY_BYTES : COMPACTED_DICTIONARY_BYTES;
+    long textLeafCount =
+        schema.columns().stream()
+            .flatMap(column -> ParquetSchema.getLeaves(column).stream())
+            .filter(leaf -> leaf.type().kind() == TypeKind.VARCHAR)
+            .count();
+    int shareBytes =
+        (int)
+            (Math.min(totalDictionaryBytes, MAX_TOTAL_DICTIONARY_BYTES)
+                / Math.max(1, textLeafCount));
+    int dictionaryBytes =
+        Math.min(shareBytes, level == 0 ? LEVEL_0_DICTIONARY_BYTES : COMPACTED_DICTIONARY_BYTES);
+    int entryCount =
+        Math.min(shareBytes / SHARE_BYTES_PER_ENTRY, DictionaryBuilder.MAX_ENTRY_COUNT);
     writersByColumn =
         schema.columns().stream()
             .map(
@@ -88,7 +115,10 @@ public final class DataFileWriter {
                         .map(
                             leaf ->
                                 new ColumnChunkWriter(
-                                    leaf, level, dictionaryBytes, selectDecodingWeight(column)))
+                                    leaf,
+                                    level,
+                                    new DictionaryBuilder(dictionaryBytes, entryCount, level > 0),
+                                    selectDecodingWeight(column)))
                         .toList())
             .toList();
     widths = writersByColumn.stream().map(_ -> new ColumnWidth()).toList();
@@ -147,6 +177,16 @@ public final class DataFileWriter {
   /** Returns the size of the pages written so far, with dictionaries not yet compressed. */
   public long getSizeBytes() {
     return writers.stream().mapToLong(ColumnChunkWriter::getSizeBytes).sum();
+  }
+
+  /** Returns the heap of the pages written so far, with their headers and bounds. */
+  public long estimatePageHeapBytes() {
+    return writers.stream().mapToLong(ColumnChunkWriter::estimatePageHeapBytes).sum();
+  }
+
+  /** As {@link #estimatePageHeapBytes}, with the dictionaries and the state of each column. */
+  public long estimateHeapBytes() {
+    return writers.stream().mapToLong(ColumnChunkWriter::estimateHeapBytes).sum();
   }
 
   /**
@@ -298,6 +338,7 @@ public final class DataFileWriter {
         leaves.getFirst().writeFlatPage(values, codec);
       }
     }
+    leaves.forEach(ColumnChunkWriter::releaseBuffers);
   }
 
   /** Assembles the file, which needs at least one row. The writer cannot be used afterwards. */

@@ -1,5 +1,6 @@
 package io.loglake.format;
 
+import com.google.common.collect.Lists;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
@@ -13,8 +14,8 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * Chooses the midnights (UTC) at which a merge splits its output, and splits rows at them. Days are
@@ -116,7 +117,8 @@ public final class DayPartitioner {
   }
 
   /**
-   * Returns the rows of each time partition, in their order. NULL times are in the first one.
+   * Returns the rows of each time partition, in their order. NULL times are in the first one. Each
+   * access to a partition copies its rows, so that a caller need not hold all copies at once.
    *
    * @param boundaries the ascending start times of all partitions but the first
    */
@@ -125,12 +127,11 @@ public final class DayPartitioner {
     if (boundaries.length == 0) {
       return List.of(batches);
     }
-    List<List<Batch>> partitions =
-        Stream.<List<Batch>>generate(ArrayList::new).limit(boundaries.length + 1L).toList();
+    List<int[][]> positionsByBatch = new ArrayList<>();
     for (Batch batch : batches) {
       LongVector times = (LongVector) batch.getColumn(schema.getColumnIndex(schema.timeFieldId()));
       int[] indexByRow = new int[batch.rowCount()];
-      int[] rowCounts = new int[partitions.size()];
+      int[] rowCounts = new int[boundaries.length + 1];
       for (int row = 0; row < indexByRow.length; row++) {
         int match = times.isNull(row) ? -1 : Arrays.binarySearch(boundaries, times.values()[row]);
         indexByRow[row] = match < 0 ? -match - 1 : match + 1;
@@ -140,15 +141,26 @@ public final class DayPartitioner {
       for (int row = indexByRow.length - 1; row >= 0; row--) {
         positions[indexByRow[row]][--rowCounts[indexByRow[row]]] = row;
       }
-      for (int index = 0; index < positions.length; index++) {
-        int rowCount = positions[index].length;
-        if (rowCount > 0) {
-          partitions
-              .get(index)
-              .add(rowCount == batch.rowCount() ? batch : batch.gather(positions[index], rowCount));
-        }
+      positionsByBatch.add(positions);
+    }
+    return Lists.transform(
+        IntStream.rangeClosed(0, boundaries.length).boxed().toList(),
+        partition -> gatherPartition(batches, positionsByBatch, partition));
+  }
+
+  private static List<Batch> gatherPartition(
+      List<Batch> batches, List<int[][]> positionsByBatch, int partition) {
+    List<Batch> rows = new ArrayList<>();
+    for (int index = 0; index < batches.size(); index++) {
+      Batch batch = batches.get(index);
+      int[] positions = positionsByBatch.get(index)[partition];
+      if (positions.length > 0) {
+        rows.add(
+            positions.length == batch.rowCount()
+                ? batch
+                : batch.gather(positions, positions.length));
       }
     }
-    return partitions;
+    return rows;
   }
 }

@@ -1,12 +1,13 @@
 package io.loglake.format;
 
+import com.google.common.collect.MapMaker;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.format.encoding.ByteSink;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * useless.
  */
 final class DictionaryBuilder {
-  private static final int MAX_ENTRY_COUNT = 1 << 16;
+  static final int MAX_ENTRY_COUNT = 1 << 16;
 
   /** A larger dictionary is kept only while its entries are used about twice on average. */
   private static final int MAX_UNCONDITIONAL_ENTRY_COUNT = 64;
@@ -23,11 +24,16 @@ final class DictionaryBuilder {
   private static final int UNTRANSLATED = -2;
 
   private final int maxBytes;
+  private final int maxEntryCount;
   private final boolean ordersByFrequency;
   private final ByteSink bytes = new ByteSink();
 
-  /** For each input dictionary, this dictionary's code of NULL and then of each entry. */
-  private final IdentityHashMap<BytesVector, int[]> translations = new IdentityHashMap<>();
+  /**
+   * For each input dictionary, this dictionary's code of NULL and then of each entry. Keys are
+   * compared by identity, and do not keep the dictionaries of a finished input in memory.
+   */
+  private final Map<BytesVector, int[]> translations =
+      new MapMaker().concurrencyLevel(1).weakKeys().makeMap();
 
   private int[] offsets = new int[65];
   private long[] hashes = new long[64];
@@ -41,9 +47,19 @@ final class DictionaryBuilder {
    * With {@code ordersByFrequency}, the most frequent values of the first call of {@link #encode}
    * get the lowest codes. The bytes of two-byte codes then compress better.
    */
-  DictionaryBuilder(int maxBytes, boolean ordersByFrequency) {
+  DictionaryBuilder(int maxBytes, int maxEntryCount, boolean ordersByFrequency) {
+    this.maxEntryCount = maxEntryCount;
     this.ordersByFrequency = ordersByFrequency;
     this.maxBytes = maxBytes;
+  }
+
+  long estimateHeapBytes() {
+    return bytes.getArray().length
+        + (long) Long.BYTES * hashes.length
+        + Integer.BYTES
+            * (translations.values().stream().mapToLong(codes -> codes.length).sum()
+                + offsets.length
+                + slots.length);
   }
 
   /** Returns the entries that the results of {@link #encode} refer to. */
@@ -82,9 +98,10 @@ final class DictionaryBuilder {
     }
     valueCount += codes.length - skipped.cardinality();
     // A merge's first chunk is too short to use each entry of a large, useful dictionary twice.
-    long maxEntryCount = valueCount < MAX_ENTRY_COUNT / 2 ? valueCount / 2 : valueCount * 2 / 3;
-    if (entryCount > MAX_UNCONDITIONAL_ENTRY_COUNT && entryCount > maxEntryCount) {
+    long maxUsefulCount = valueCount < MAX_ENTRY_COUNT / 2 ? valueCount / 2 : valueCount * 2 / 3;
+    if (entryCount > MAX_UNCONDITIONAL_ENTRY_COUNT && entryCount > maxUsefulCount) {
       isFull = true;
+      translations.clear();
       return null;
     }
     acceptedEntries = new BytesVector(bytes.getArray(), offsets, null, entryCount);
@@ -109,7 +126,8 @@ final class DictionaryBuilder {
   }
 
   private void addEntriesByFrequency(List<VectorSlice> slices, BitSet skipped) {
-    DictionaryVector sample = new DictionaryBuilder(maxBytes, false).encode(slices, skipped);
+    DictionaryVector sample =
+        new DictionaryBuilder(maxBytes, maxEntryCount, false).encode(slices, skipped);
     if (sample == null) {
       isFull = true;
       return;
@@ -187,7 +205,7 @@ final class DictionaryBuilder {
   }
 
   private int addEntry(BytesVector source, int index, long hash) {
-    if (entryCount == MAX_ENTRY_COUNT || source.getLength(index) > maxBytes - bytes.size()) {
+    if (entryCount == maxEntryCount || source.getLength(index) > maxBytes - bytes.size()) {
       isFull = true;
       return -1;
     }

@@ -56,8 +56,12 @@ record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVec
 
   /** Selects all rows of the first page. */
   FetchedChunk selectWholePage() {
+    return selectRowsOfPage(List.of(new RowRange(0, pages.getFirst().rowCount)));
+  }
+
+  /** Selects {@code rows}, which count from the start of the first page. */
+  FetchedChunk selectRowsOfPage(List<RowRange> rows) {
     Page page = pages.getFirst();
-    List<RowRange> rows = List.of(new RowRange(0, page.rowCount));
     return new FetchedChunk(
         maxDefinitionLevel,
         List.of(new Page(page.bytes, page.offset, page.length, page.tag, page.rowCount, rows)),

@@ -11,6 +11,7 @@ import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.VectorBuilder;
 import io.loglake.format.encoding.NumberCodec;
 import io.loglake.format.encoding.ParquetSchema;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -102,6 +103,32 @@ public final class FetchedRows {
                     Maps.transformValues(chunksByFieldId, chunk -> chunk.selectPage(index)),
                     fetchedBytes / pages.size()))
         .toList();
+  }
+
+  /**
+   * For a result of {@link #splitByPage}, returns parts that each decode to about the size of a
+   * page. The NULLs of columns that were added after the file was written can multiply that size.
+   */
+  public List<FetchedRows> splitByDecodedSize() {
+    int maxRowCount = PageSplitter.computeMaxRowCount(columns.size());
+    if (rowCount <= 2 * maxRowCount) {
+      return List.of(this);
+    }
+    List<FetchedRows> parts = new ArrayList<>();
+    for (RowRange range : getRowsInPage()) {
+      for (int start = range.start(); start < range.end(); start += maxRowCount) {
+        RowRange rows = new RowRange(start, Math.min(range.end(), start + maxRowCount));
+        parts.add(
+            new FetchedRows(
+                decoder,
+                columns,
+                rows.getRowCount(),
+                Maps.transformValues(
+                    chunksByFieldId, chunk -> chunk.selectRowsOfPage(List.of(rows))),
+                fetchedBytes * rows.getRowCount() / rowCount));
+      }
+    }
+    return parts;
   }
 
   /** For a result of {@link #splitByPage}, returns its rows within {@link #selectWholePage}. */

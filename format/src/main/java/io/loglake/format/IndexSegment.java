@@ -42,7 +42,11 @@ record IndexSegment(
   }
 
   long getSizeBytes() {
-    return (160L + 8L * pageOffsets.length) * pages.size() + 8L * buckets.length;
+    return computeSizeBytes(pageOffsets.length, pages.size(), buckets.length);
+  }
+
+  static long computeSizeBytes(int chunkCount, int pageCount, int bucketCount) {
+    return (160L + 8L * chunkCount) * pageCount + 8L * bucketCount;
   }
 
   void write(ByteSink sink) {

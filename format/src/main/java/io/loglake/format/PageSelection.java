@@ -5,9 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The pages that hold some row ranges, and their positions in each column chunk. */
 final class PageSelection {
+  /** The heap of the object that locates a fetched page of one column chunk. */
+  private static final int FETCHED_PAGE_HEAP_BYTES = 48;
+
   private final List<SelectedPage> pages = new ArrayList<>();
 
   /** {@code rows} are the selected rows, counted from the start of the page. */
@@ -59,6 +63,28 @@ final class PageSelection {
             .flatMap(id -> getByteRanges(id).stream())
             .mapToLong(ByteRange::length)
             .sum());
+  }
+
+  /** Returns the heap that a fetch takes for each of {@code rows}, which are the selected ones. */
+  long[] measureFetchHeap(List<Integer> chunkIds, List<RowRange> rows) {
+    TreeMap<Integer, Long> bytesByStartRow = new TreeMap<>();
+    for (SelectedPage page : pages) {
+      bytesByStartRow.put(
+          page.segment.pages().get(page.number % IndexSegment.PAGE_COUNT).rows().start(),
+          chunkIds.stream()
+              .mapToLong(id -> FETCHED_PAGE_HEAP_BYTES + page.getEnd(id) - page.getOffset(id))
+              .sum());
+    }
+    return rows.stream()
+        .mapToLong(
+            range ->
+                bytesByStartRow
+                    .subMap(bytesByStartRow.floorKey(range.start()), range.end())
+                    .values()
+                    .stream()
+                    .mapToLong(Long::longValue)
+                    .sum())
+        .toArray();
   }
 
   private boolean isRunStart(int index) {

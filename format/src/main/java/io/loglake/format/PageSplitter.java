@@ -24,12 +24,15 @@ final class PageSplitter {
 
   private PageSplitter() {}
 
+  /** Returns the number of rows whose fixed-width values fill a page. */
+  static int computeMaxRowCount(int columnCount) {
+    return (int) Math.max(1, MAX_PAGE_BYTES / Long.BYTES / columnCount);
+  }
+
   /** Returns ranges of {@code positions}, which count through all {@code batches}. */
   static List<RowRange> splitRows(
       List<Batch> batches, int inputRowCount, int[] positions, int maxPageRows) {
-    int rowLimit =
-        Math.clamp(
-            MAX_PAGE_BYTES / Long.BYTES / batches.getFirst().columns().size(), 1, maxPageRows);
+    int rowLimit = Math.min(computeMaxRowCount(batches.getFirst().columns().size()), maxPageRows);
     int pageRows = Math.ceilDiv(positions.length, Math.ceilDiv(positions.length, rowLimit));
     int[] rowBytes = new int[inputRowCount];
     int firstRow = 0;

@@ -18,6 +18,7 @@ import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the values and the columns of a {@link PartitionIndex} within a size budget, and encodes
@@ -34,7 +35,10 @@ final class PartitionIndexBuilder {
   private static final double ESTIMATE_MARGIN = 0.9;
 
   private static final int MAX_ENTRY_COUNT = 1 << 20;
+
+  /** The limit of the indexed rows' partition values, and again of their other columns. */
   private static final long MAX_DECODED_BYTES = 48 << 20;
+
   private static final int SAMPLE_RANGE_COUNT = 8;
   private static final int SAMPLE_RANGE_ROWS = 1024;
 
@@ -77,8 +81,13 @@ final class PartitionIndexBuilder {
         selectBuckets(Math.min(MAX_ENTRY_COUNT, budgetBytes / MIN_ENTRY_BYTES), allowsSubset);
     while (entryCount > 0) {
       sortRows(entryCount);
+      ColumnVector partitionValues = tryGatherRows(partitionColumn, MAX_DECODED_BYTES);
+      if (partitionValues == null) {
+        entryCount = selectBuckets(entryCount / 2, allowsSubset);
+        continue;
+      }
       SequencedMap<Column, ColumnVector> values =
-          selectColumns((long) (ESTIMATE_MARGIN * budgetBytes));
+          selectColumns(partitionValues, (long) (ESTIMATE_MARGIN * budgetBytes));
       EncodedFile encoded = encodeRows(values, sortedPositions).finishFile("partition index");
       if (encoded.content().length <= budgetBytes) {
         return Optional.of(
@@ -173,12 +182,13 @@ final class PartitionIndexBuilder {
    * After the row number and the value, takes the time, the key and then the smallest columns,
    * until one does not fit.
    */
-  private SequencedMap<Column, ColumnVector> selectColumns(long budgetBytes) {
+  private SequencedMap<Column, ColumnVector> selectColumns(
+      ColumnVector partitionValues, long budgetBytes) {
     SequencedMap<Column, ColumnVector> sortColumns = new LinkedHashMap<>();
     sortColumns.put(
         PartitionIndex.ROW_NUMBER,
         new LongVector(rows.intStream().asLongStream().toArray(), null, rows.size()));
-    sortColumns.put(partitionColumn, gatherRows(partitionColumn));
+    sortColumns.put(partitionColumn, partitionValues);
     long sortColumnBytes = estimateSize(sortColumns);
     TableSchema schema = columns.schema();
     Column time = schema.getColumn(schema.timeFieldId());
@@ -193,12 +203,13 @@ final class PartitionIndexBuilder {
     long sizeBytes = sortColumnBytes;
     long decodedBytes = 0;
     for (Column column : candidates) {
-      decodedBytes += columns.getDecodedBytes(column) / columns.getRowCount() * rows.size();
-      if (decodedBytes > MAX_DECODED_BYTES) {
+      ColumnVector values = tryGatherRows(column, MAX_DECODED_BYTES - decodedBytes);
+      if (values == null) {
         break;
       }
+      decodedBytes += VectorSlice.estimateFlatBytes(values);
       SequencedMap<Column, ColumnVector> trial = new LinkedHashMap<>(sortColumns);
-      trial.put(column, gatherRows(column));
+      trial.put(column, values);
       sizeBytes += estimateSize(trial) - sortColumnBytes;
       if (sizeBytes > budgetBytes && !column.equals(time)) {
         break;
@@ -208,8 +219,9 @@ final class PartitionIndexBuilder {
     return selected;
   }
 
-  /** Returns the values of {@link #rows}. */
-  private ColumnVector gatherRows(Column column) {
+  /** Returns the values of {@link #rows}, or null as soon as they exceed {@code maxBytes}. */
+  private @Nullable ColumnVector tryGatherRows(Column column, long maxBytes) {
+    long decodedBytes = 0;
     List<VectorSlice> slices = new ArrayList<>();
     IntArrayList positions = new IntArrayList();
     ColumnVector values = null;
@@ -220,7 +232,12 @@ final class PartitionIndexBuilder {
       }
       if (!positions.isEmpty()) {
         values = columns.decodePage(column, page, values);
-        slices.add(VectorSlice.of(values.gather(positions.elements(), positions.size())));
+        ColumnVector gathered = values.gather(positions.elements(), positions.size());
+        decodedBytes += VectorSlice.estimateFlatBytes(gathered);
+        if (decodedBytes > maxBytes) {
+          return null;
+        }
+        slices.add(VectorSlice.of(gathered));
       }
     }
     return VectorSlice.concatenate(slices);

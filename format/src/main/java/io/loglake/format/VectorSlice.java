@@ -49,7 +49,7 @@ public record VectorSlice(ColumnVector vector, int start, int end) {
         .sum();
   }
 
-  private static long estimateFlatBytes(ColumnVector vector) {
+  static long estimateFlatBytes(ColumnVector vector) {
     long size = vector.size();
     return switch (vector) {
       case BytesVector text ->

@@ -28,10 +28,6 @@ record WrittenColumns(TableSchema schema, List<Chunks> columnChunks, List<RowRan
     return pages.getLast().end();
   }
 
-  long getDecodedBytes(Column column) {
-    return (long) Long.BYTES * getRowCount() + getChunks(column).textBytes;
-  }
-
   Statistics getStatistics(Column column) {
     return getChunks(column).statistics.get();
   }

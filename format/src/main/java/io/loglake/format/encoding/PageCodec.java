@@ -100,6 +100,16 @@ public final class PageCodec implements AutoCloseable {
 
   /** Verifies and decompresses the page at {@code bytes[offset..offset + length)}. */
   public Page readPage(byte[] bytes, int offset, int length) {
+    PageHeader header = readHeader(bytes, offset, length);
+    int compressedBytes = header.getCompressed_page_size();
+    int start = offset + length - compressedBytes;
+    verifyCrc(bytes, start, compressedBytes, header.getCrc());
+    return new Page(
+        header, decompress(bytes, start, compressedBytes, header.getUncompressed_page_size()));
+  }
+
+  /** Parses the header at the start of {@code bytes[offset..offset + length)}. */
+  public static PageHeader readHeader(byte[] bytes, int offset, int length) {
     PageHeader header = new PageHeader();
     try {
       // Util.readPageHeader formats an error message for every header, valid or not.
@@ -111,11 +121,7 @@ public final class PageCodec implements AutoCloseable {
     } catch (TException exception) {
       throw new IllegalStateException("Page header is malformed", exception);
     }
-    int compressedBytes = header.getCompressed_page_size();
-    int start = offset + length - compressedBytes;
-    verifyCrc(bytes, start, compressedBytes, header.getCrc());
-    return new Page(
-        header, decompress(bytes, start, compressedBytes, header.getUncompressed_page_size()));
+    return header;
   }
 
   /** Returns a reused array for decoding, of at least {@code length} arbitrary elements. */

@@ -1,0 +1,20 @@
+# CH19: merges and day splits of wide tables have no heap bound
+
+**Found by.** Reading, by an independent model tester (day splits) and by the developer of the fix for CH9 (the others).
+
+**How it showed.** Each case ends a JVM with a small heap in `MergeHeapTest`.
+
+| Cause | Fix | Case |
+|---|---|---|
+| `PageCursor` sized a fetch by the file's mean row size, so adjacent wide rows were fetched at once | It adds up the pages' stored sizes | `ADJACENT_WIDE_ROWS` |
+| A page decoded with 1,500 columns that were added later took 30 MB of NULLs, for each input | Such a page is decoded in parts | `ADDED_COLUMNS` |
+| A page of NULLs counted as 40 bytes, but its header and bounds take over 200 in heap | A file is also closed by the heap of its pages | `ADDED_COLUMNS` |
+| A day split counted neither the state of 32 open files nor the vectors of its many short batches | Both count; a file is opened at its first row, and partitions are copied one at a time | `DAY_SPLIT` |
+
+The limit on a file's heap leaves dictionaries out on purpose. They have their own limit, and a file that they closed would be small
+enough to be merged again, without end.
+
+**Cost.** Tables of very many empty columns get files of about 40% of the target size. A day split of a wide table writes more small files,
+which later merges join.
+
+**Remainder.** A task holds a decoded page of each input, up to 3 MiB for each of 128, which the format bounds but nothing reserves.
