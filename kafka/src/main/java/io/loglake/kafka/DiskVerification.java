@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * Compares a disk with those of all other nodes before Kafka starts, if neither its {@link
  * DiskGeneration} nor its {@link LogWitness} excludes a rollback. Fewer nodes do not suffice: the
  * in-sync sets that would show which ones hold every record may have been rolled back too. Only
- * {@link StoppedPeers} may be absent, and brokers that are not among three controllers, because the
- * controllers together have the true sets.
+ * {@link StoppedPeers} may be absent, and nodes without which the others provably have all
+ * metadata, and so the true sets.
  */
 final class DiskVerification {
   private static final Logger LOG = LoggerFactory.getLogger(DiskVerification.class);
@@ -61,7 +61,11 @@ final class DiskVerification {
    * Copies what the other nodes have and this disk lacks. Returns false if the node must instead
    * rejoin like one with an outdated disk.
    */
-  boolean completeDisk(KafkaRegistry registry, Set<String> stoppedNodeIds, boolean acceptsDataLoss)
+  boolean completeDisk(
+      KafkaRegistry registry,
+      Set<String> stoppedNodeIds,
+      Optional<String> excludedNodeId,
+      boolean acceptsDataLoss)
       throws IOException, InterruptedException {
     while (registry.brokers().size() > 1) {
       Map<KafkaRegistry.Broker, LogDirectory.LogEnd> metadataEnds =
@@ -76,7 +80,10 @@ final class DiskVerification {
           metadataEnds.keySet().stream().map(peer -> registry.findBrokerId(peer.nodeId())).toList();
       peerIds.forEach(absentIds::remove);
       try {
-        if (acceptsDataLoss || absentIds.stream().allMatch(id -> isOnlyObserver(registry, id))) {
+        if (acceptsDataLoss
+            || absentIds.stream()
+                .allMatch(
+                    id -> isMetadataCompleteWithout(id, registry, metadataEnds, excludedNodeId))) {
           if (registry.isOnlyController(nodeId) && isMetadataBehind(metadataEnds.values())) {
             return false;
           }
@@ -105,9 +112,27 @@ final class DiskVerification {
     return peerEnds.stream().anyMatch(end -> LogDirectory.LogEnd.ORDER.compare(end, localEnd) > 0);
   }
 
-  /** A node that is not among three controllers has no part in committing metadata. */
-  private static boolean isOnlyObserver(KafkaRegistry registry, int brokerId) {
-    return registry.controllerCount() > 1 && brokerId > registry.controllerCount();
+  /** Returns whether this node and the peers have all committed metadata of {@code absentId}. */
+  private static boolean isMetadataCompleteWithout(
+      int absentId,
+      KafkaRegistry registry,
+      Map<KafkaRegistry.Broker, LogDirectory.LogEnd> peerEnds,
+      Optional<String> excludedNodeId) {
+    int controllerCount = registry.controllerCount();
+    if (controllerCount == 1) {
+      // The brokers' copies are the only evidence of that controller's rollback.
+      return false;
+    }
+    List<LogDirectory.LogEnd> controllerEnds =
+        peerEnds.entrySet().stream()
+            .filter(peer -> registry.findBrokerId(peer.getKey().nodeId()) <= controllerCount)
+            .map(Map.Entry::getValue)
+            .toList();
+    // A log counts as incomplete until its node has verified its disk and started Kafka.
+    return absentId > controllerCount
+        || 2 * controllerEnds.stream().filter(end -> !end.isIncomplete()).count() > controllerCount
+        || (excludedNodeId.equals(Optional.of(registry.getBroker(absentId).nodeId()))
+            && !controllerEnds.isEmpty());
   }
 
   /**

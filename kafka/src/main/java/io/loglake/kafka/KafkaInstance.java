@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.kafka.log.LogWitness;
 import io.loglake.kafka.patch.LogLoaderPatch;
 import io.loglake.kafka.patch.MarkerRetainingBroker;
+import io.loglake.kafka.patch.RaftPeerFilter;
 import io.loglake.kafka.patch.TransactionStartTimes;
 import io.loglake.kafka.patch.ValidatingReplicaManager;
 import io.loglake.kafka.patch.WitnessRaftLog;
@@ -43,6 +44,7 @@ final class KafkaInstance implements AutoCloseable {
   /** Without a controller majority, Kafka would wait five minutes to hand over its partitions. */
   private static final Duration CONTROLLED_SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
+  private final RaftPeerFilter peerFilter = new RaftPeerFilter();
   private final SharedServer sharedServer;
   private final MarkerRetainingBroker broker;
   private final @Nullable ControllerServer controller;
@@ -76,6 +78,7 @@ final class KafkaInstance implements AutoCloseable {
           public void raftManager_$eq(@Nullable KafkaRaftManager<ApiMessageAndVersion> manager) {
             if (manager != null) {
               WitnessRaftLog.wrapLog(manager.client(), witness);
+              peerFilter.wrapQueue(manager.client());
             }
             super.raftManager_$eq(manager);
           }
@@ -143,6 +146,10 @@ final class KafkaInstance implements AutoCloseable {
   @VisibleForTesting
   SharedServer getSharedServer() {
     return sharedServer;
+  }
+
+  RaftPeerFilter getPeerFilter() {
+    return peerFilter;
   }
 
   boolean isBrokerRunning() {

@@ -68,6 +68,8 @@ public final class KafkaService implements AutoCloseable {
   private final BrokerRegistration registration;
   private final DiskGeneration generation;
   private final StoppedPeers stoppedPeers;
+  private final ControllerExclusion exclusion;
+  private final KafkaPeers peers;
   private final ReplicaRecovery recovery;
   private final LogTailRecovery tailRecovery;
   private final LogWitness witness;
@@ -122,13 +124,14 @@ public final class KafkaService implements AutoCloseable {
     registration = new BrokerRegistration(context, catalog, logDirectory, rpcServer, rpcClient);
     generation = new DiskGeneration(context, catalog);
     stoppedPeers = new StoppedPeers(context, catalog);
+    exclusion = new ControllerExclusion(context);
     recovery = new ReplicaRecovery(context, topics, catalog, logDirectory);
     tailRecovery = new LogTailRecovery(logDirectory, this::isInSync, rpcServer, rpcClient);
     witness = new LogWitness(context, logDirectory);
     verification =
         new DiskVerification(context.nodeId(), disk, logDirectory, witness, recovery, tailRecovery);
     repair = new LogRepair(logDirectory, recovery, this::getOpenLogs, rpcServer, rpcClient);
-    KafkaPeers peers = new KafkaPeers(context.nodeId(), catalog, rpcClient);
+    peers = new KafkaPeers(context.nodeId(), catalog, rpcClient);
     WriterReports writers = new WriterReports(catalog, rpcClient);
     health = new BrokerHealth(context, disk, peers, writers, checkInterval);
     Supplier<KafkaPeers.Status> status = () -> health.getStatus(isBrokerRunning());
@@ -300,6 +303,7 @@ public final class KafkaService implements AutoCloseable {
       recovery.recoverMetadataLog(registry, acceptsDataLoss);
       logDirectory.requireLogRecovery();
     }
+    exclusion.clearExclusion();
     // The other nodes elect no leaders without the only controller.
     boolean startsControllerFirst =
         isOutdated
@@ -323,6 +327,7 @@ public final class KafkaService implements AutoCloseable {
         witness.beginRun();
       }
       kafka.startBroker(health::hasSpaceForRecords);
+      exclusion.beginRun(kafka.getPeerFilter());
       runTask(disk::createBallast);
       firstStart.complete(null);
       waitForFault(current, stepDetector);
@@ -351,7 +356,7 @@ public final class KafkaService implements AutoCloseable {
   /** Returns whether the disk now has every record that this node acknowledged. */
   private boolean repairDisk(KafkaRegistry registry, boolean acceptsDataLoss)
       throws IOException, InterruptedException {
-    Set<KafkaRegistry.Broker> peers = repair.repairBeforeStart(registry, acceptsDataLoss);
+    Set<KafkaRegistry.Broker> presentPeers = repair.repairBeforeStart(registry, acceptsDataLoss);
     boolean isRecorded = generation.isRecorded();
     // The brokers would truncate their metadata logs to that of the only controller.
     boolean isConfirmed =
@@ -359,12 +364,15 @@ public final class KafkaService implements AutoCloseable {
             && (isRecorded || !registry.isOnlyController(context.nodeId()));
     if (!isConfirmed) {
       // A disk that is known to be behind may have lost more than its latest writes.
-      Set<String> stoppedNodeIds =
-          witness.findUnreachedEnds().isEmpty() ? stoppedPeers.listNodeIds(registry) : Set.of();
-      return verification.completeDisk(registry, stoppedNodeIds, acceptsDataLoss);
+      boolean isBehind = !witness.findUnreachedEnds().isEmpty();
+      return verification.completeDisk(
+          registry,
+          isBehind ? Set.of() : stoppedPeers.listNodeIds(registry),
+          isBehind || !isRecorded ? Optional.empty() : exclusion.findExcludedNodeId(),
+          acceptsDataLoss);
     }
     if (logDirectory.hasCrashed()) {
-      for (KafkaRegistry.Broker peer : peers) {
+      for (KafkaRegistry.Broker peer : presentPeers) {
         tailRecovery.copyTails(peer, disk::isFull);
       }
     }
@@ -451,7 +459,10 @@ public final class KafkaService implements AutoCloseable {
       current.stopRequest().countDown();
       return;
     }
-    generation.advance();
+    exclusion.checkPeers(current.registry(), peers.getStatuses());
+    if (generation.advance()) {
+      exclusion.confirmGeneration();
+    }
     registration.registerNode();
     if (current.kafka().findBrokerMetadata().orElse(null) instanceof KafkaMetadata metadata
         && registryProperty.read().value() instanceof KafkaRegistry registry) {
