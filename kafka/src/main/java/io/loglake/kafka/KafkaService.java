@@ -10,6 +10,7 @@ import io.loglake.ingest.ClockStepDetector;
 import io.loglake.ingest.KafkaRegistry;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.VersionedProperty;
+import io.loglake.kafka.log.CheckpointRepair;
 import io.loglake.kafka.log.LogDirectory;
 import io.loglake.kafka.log.LogRepair;
 import io.loglake.kafka.log.LogTailRecovery;
@@ -55,7 +56,7 @@ public final class KafkaService implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(50);
 
   /** One thread per task, because a task may block on the disk, the catalog or a peer. */
-  private static final int TASK_COUNT = 9;
+  private static final int TASK_COUNT = 10;
 
   private final NodeContext context;
   private final Catalog catalog;
@@ -75,6 +76,7 @@ public final class KafkaService implements AutoCloseable {
   private final LogWitness witness;
   private final DiskVerification verification;
   private final LogRepair repair;
+  private final CheckpointRepair checkpoints;
   private final BrokerHealth health;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(
@@ -131,6 +133,7 @@ public final class KafkaService implements AutoCloseable {
     verification =
         new DiskVerification(context.nodeId(), disk, logDirectory, witness, recovery, tailRecovery);
     repair = new LogRepair(logDirectory, recovery, this::getOpenLogs, rpcServer, rpcClient);
+    checkpoints = new CheckpointRepair(logDirectory.getPath());
     peers = new KafkaPeers(context.nodeId(), catalog, rpcClient);
     WriterReports writers = new WriterReports(catalog, rpcClient);
     health = new BrokerHealth(context, disk, peers, writers, checkInterval);
@@ -144,6 +147,7 @@ public final class KafkaService implements AutoCloseable {
     scheduleRepeatedly(checkInterval, this::cancelOutdatedStart);
     scheduleRepeatedly(POLL_INTERVAL, () -> disk.rollLargeSegments(getOpenLogs()));
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::repairLogs);
+    scheduleRepeatedly(MAINTENANCE_INTERVAL, this::recordStartOffsets);
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::updateCatalog);
     scheduleRepeatedly(
         MAINTENANCE_INTERVAL,
@@ -290,8 +294,9 @@ public final class KafkaService implements AutoCloseable {
       logDirectory.formatStorage(configuration, registry.clusterId());
       registration.readIdentity();
     }
-    // Kafka also loads the directories of deleted partitions.
-    for (Path directory : SegmentFiles.listFiles(logDirectory.getPath(), ".+-.+")) {
+    logDirectory.syncAfterCrash();
+    checkpoints.repairCheckpoints();
+    for (Path directory : SegmentFiles.listLogDirectories(logDirectory.getPath())) {
       TransactionIndexRepair.repairVersions(directory);
     }
     boolean isOutdated = generation.isDiskOutdated() || !repairDisk(registry, acceptsDataLoss);
@@ -331,6 +336,9 @@ public final class KafkaService implements AutoCloseable {
       runTask(disk::createBallast);
       firstStart.complete(null);
       waitForFault(current, stepDetector);
+      // Not on this thread, which must stop Kafka even while the disk hangs.
+      Uninterruptibles.joinUninterruptibly(
+          Thread.startVirtualThread(() -> runTask(this::recordStartOffsets)), MAINTENANCE_INTERVAL);
     } catch (RuntimeException failure) {
       if (current.kafka().hasFailed() && !isClosed) {
         LOG.warn("Starting Kafka again, because it failed on a full disk: {}", failure.toString());
@@ -484,6 +492,14 @@ public final class KafkaService implements AutoCloseable {
         isReplicated || !hasOneController || !ReplicationIncrease.isPending(metadata, brokerId);
     if (hasOneController) {
       ReplicationIncrease.increaseReplication(metadata, topics);
+    }
+  }
+
+  private void recordStartOffsets() throws IOException {
+    Set<UnifiedLog> logs = getOpenLogs();
+    // A stopped or failed broker lists no logs.
+    if (!logs.isEmpty()) {
+      checkpoints.recordStartOffsets(logs);
     }
   }
 

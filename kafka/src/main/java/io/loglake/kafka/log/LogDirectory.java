@@ -1,6 +1,7 @@
 package io.loglake.kafka.log;
 
 import com.google.common.collect.Maps;
+import io.loglake.core.DurableFiles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
@@ -284,6 +285,23 @@ public final class LogDirectory {
         new LogDirFailureChannel(1));
   }
 
+  /**
+   * Syncs what a crashed run may have written without a sync. Kafka would acknowledge the retry of
+   * such a batch, or report it to a leader, as if it were durable.
+   */
+  public void syncAfterCrash() throws IOException {
+    if (hasCleanShutdown()) {
+      return;
+    }
+    for (Path directory : SegmentFiles.listLogDirectories(path)) {
+      for (Path segment : SegmentFiles.listSegments(directory)) {
+        DurableFiles.forceFile(segment);
+      }
+      DurableFiles.forceFile(directory);
+    }
+    DurableFiles.forceFile(path);
+  }
+
   public void markAsCrashed() throws IOException {
     Files.deleteIfExists(path.resolve(CLEAN_SHUTDOWN_FILE));
   }
@@ -413,7 +431,7 @@ public final class LogDirectory {
               .read()
               .getOrDefault(partition, 0L)
           : 0;
-    } catch (KafkaStorageException _) {
+    } catch (KafkaStorageException | NumberFormatException _) {
       return 0;
     }
   }

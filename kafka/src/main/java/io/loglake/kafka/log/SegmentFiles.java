@@ -52,6 +52,13 @@ public final class SegmentFiles {
     return partitions;
   }
 
+  /**
+   * Returns every directory that Kafka loads: also those of deleted partitions, and of metadata.
+   */
+  public static List<Path> listLogDirectories(Path logDirectory) throws IOException {
+    return listFiles(logDirectory, ".+-.+").stream().filter(Files::isDirectory).toList();
+  }
+
   public static List<Path> listSegments(Path partitionDirectory) throws IOException {
     return listFiles(partitionDirectory, "\\d+\\.log");
   }
@@ -82,8 +89,8 @@ public final class SegmentFiles {
   static List<EpochEntry> readLeaderEpochs(Path partitionDirectory) throws IOException {
     try {
       return openEpochCheckpoint(partitionDirectory).read();
-    } catch (KafkaStorageException _) {
-      // Kafka reports the malformed file when it loads the log.
+    } catch (KafkaStorageException | NumberFormatException _) {
+      // CheckpointRepair rebuilds a malformed file.
       return List.of();
     }
   }
