@@ -14,8 +14,9 @@ Three controllers together have the true in-sync sets. A further broker may ther
 
 Starting only the controllers of the waiting nodes was rejected: with several partitions, the brokers would wait for each other.
 
-**Test.** `PowerFailureTest`: `startsWithLogsThatDivergedInALeaderChange`, `startsWithoutABrokerThatIsNoController`, `waitsForSuchABrokerIfItIsTheOnlyOtherHolderOfRecords`.
+**Test.** `PowerFailureTest`: `startsWithLogsThatDivergedInALeaderChange`, `startsWithoutABrokerThatIsNoController`, `waitsForSuchABrokerIfItIsTheOnlyOtherHolderOfRecords`. Without the fix, the first fails on the logs' content and not by a hang, because its in-sync set never changed.
+With separate processes under load, four of five rebooted nodes made records queryable again after 38 s.
 
 **Cost.** If such a broker is absent and both other replicas of a partition were rolled back unnoticed, its last records are lost; that is a fault on all three replicas.
 
-**Remainder.** An absent controller still blocks the start, which is Kafka's B7. By reasoning, so does a power failure after two leader changes of one partition, if its followers had no time to truncate and the last leader appended nothing: the same disks result from a rollback.
+**Remainder.** A controller that fails together with the others and stays away still blocks the start, which is the rest of Kafka's B7. By reasoning, so does a power failure after two leader changes of one partition, if its followers had no time to truncate and the last leader appended nothing: the same disks result from a rollback.

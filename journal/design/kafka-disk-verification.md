@@ -77,7 +77,7 @@ after its shutdown, and the running nodes store that on their disks (`StoppedPee
 generation is unchanged, every later write reached another node that is present. Cost: one catalog write at a shutdown, or 2 s if the catalog is down.
 Test: `startsARebootedNodeOnlyWhileAnotherStaysShutDown`.
 
-*Open if node 3 crashed.* Nobody can tell that from a pause or a cut, after which it returns without the catalog. The two histories stay equal as long as any
+*Fixed later if node 3 crashed more than about 12 s earlier* ([B7](../bugs/bug-B7-kafka-reboot-beside-crashed-node.md)). The first analysis: nobody can tell that from a pause or a cut, after which it returns without the catalog. The two histories stay equal as long as any
 two Kafka nodes may acknowledge records during a catalog outage. A fenced node would have to be readmitted through the catalog before it acknowledges
 metadata. That was not built: it blocks Kafka's Raft thread on the catalog, and stops ingest in another pair of faults instead. A refused connection is no
 proof either, because a firewall refuses too. `startsARebootedNodeWhileAnotherStaysDown` is the expected failure under B7.
@@ -94,8 +94,7 @@ about 100 on 32 cores, so the noise hides a cost of up to about 20%. The first r
 | 1 | 243, 358, 372, 360, 416 | 290, 342, 280, 326 | 84.1, 44.5, 29.9, 30.1, 29.1 | 72.3, 42.3, 34.6, 31.0 |
 | 100 | 13,632, 19,887, 27,488, 26,961 | 13,797, 20,788, 22,715, 27,924 | 29.5, 20.9, 15.3, 14.4 | 29.4, 21.8, 15.3, 14.2 |
 
-**Untried leads.** A topic re-created after the copy keeps its old directory in the verification.
-A broker that is gone for good stays in the registry, and blocks the start after each power failure.
+**Two leads.** Both were real: a topic re-created after the copy kept its old directory (N320), and a broker that was gone for good blocked the start after a power failure (CH5).
 
 ## Second independent test
 
