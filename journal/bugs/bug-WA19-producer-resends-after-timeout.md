@@ -16,7 +16,11 @@ Three nodes, both followers paused for 25 s, and 1,503 records from each produce
 
 A first attempt, which only dropped the responses to four records, repeated none.
 
-**Fix.** None is possible in the broker. The manual names the producer settings that prevent it.
+One later run without a timeout stored one of 25,203 records twice. While one leader was paused, librdkafka sent another partition's leader sequence number 411 after 409. Kafka's own check refused the gap, and the producer took a new epoch and
+resent the paused leader's stored batch under it. Unmodified Kafka refused such gaps too, but three attempts to repeat the duplicate failed on it, as on the bundled one. So only a transaction excludes repetitions with this client.
+Answering a gap with a retriable error might avoid the new epoch. That was not tried: without a reproduction it cannot be tested, and a true gap would then be retried forever.
+
+**Fix.** No broker can recognize the resent records. The manual names the producer settings that prevent it.
 
 **Test.** None in the repository, because no code changed.
 
