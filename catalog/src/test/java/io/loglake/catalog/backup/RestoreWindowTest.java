@@ -129,7 +129,7 @@ class RestoreWindowTest {
     client.restoreBackup(new RestoreOptions(null, false, Set.of(), Set.of("events")), _ -> {});
 
     assertThat(client.getProperties(prefix).keySet())
-        .isEqualTo(
+        .containsExactlyInAnyOrderElementsOf(
             keepsAFile ? Set.of(prefix + "/id/digest", prefix + "_omitted/id/digest") : Set.of());
   }
 
