@@ -15,6 +15,15 @@ public interface ReadContext {
     return false;
   }
 
+  /** Throws if the query is canceled, and may give the core to another task. */
+  default void checkCanceled() {}
+
+  /**
+   * Replaces the accounted size of the current read that bypasses the cache. Throws if the query
+   * may not have that memory.
+   */
+  default void setFetchedSize(long pageBytes, long decodedBytes) {}
+
   /** Returns the account for the loads that other threads run for this reader. */
   default CpuAccount getCpuAccount() {
     return CpuAccount.NONE;

@@ -1,6 +1,5 @@
 package io.loglake.cache;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockGroup;
@@ -13,7 +12,6 @@ import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.column.TimeColumn;
-import io.loglake.cache.column.VectorParts;
 import io.loglake.cache.derived.DerivedColumn;
 import io.loglake.cache.derived.DerivedColumns;
 import io.loglake.cache.segment.IndexCosts;
@@ -21,6 +19,7 @@ import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.cache.shard.FileSet;
 import io.loglake.cache.source.PageDecoder;
+import io.loglake.cache.source.PendingValues;
 import io.loglake.cache.source.SourceRows;
 import io.loglake.cache.source.StreamedColumn;
 import io.loglake.cache.source.WideColumns;
@@ -31,11 +30,8 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.Batch;
-import io.loglake.core.vector.ColumnVector;
-import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
 import java.lang.ref.WeakReference;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -286,38 +282,17 @@ public final class SegmentReader implements AutoCloseable {
   }
 
   /**
-   * Starts to read a few rows from the files, bypassing the column blocks. The returned function
-   * waits for the pages and decodes them.
+   * Starts to read a few rows from the files, bypassing the column blocks. The caller must read or
+   * close the result, which stays valid after this reader is closed.
    */
-  public Supplier<List<ColumnVector>> fetchValues(List<Column> columns, RowRanges ranges) {
-    int[] sourceRows = readSourceRows(ranges);
-    int[] sortedRows = sourceRows.clone();
-    Arrays.sort(sortedRows);
-    Arrays.setAll(sourceRows, position -> Arrays.binarySearch(sortedRows, sourceRows[position]));
-    PageDecoder decoder = new PageDecoder(table.derivedColumns, columns);
-    CompletableFuture<List<FetchedRows>> request =
-        SourceRows.fetchRows(
-            segment,
-            decoder.getStoredColumns(),
-            SourceRows.selectFileRows(getOrigin().fileRows(), sortedRows),
-            context.getPriority());
-    return () -> {
-      List<FetchedRows> parts = context.await(request);
-      context.recordMiss(parts.stream().mapToLong(FetchedRows::getFetchedBytes).sum());
-      return columns.stream()
-          .map(
-              column ->
-                  VectorParts.gather(
-                      column.type(),
-                      parts.stream()
-                          .map(
-                              part ->
-                                  Iterables.getOnlyElement(
-                                      decoder.decodePages(List.of(part), column)))
-                          .toList(),
-                      sourceRows))
-          .toList();
-    };
+  public PendingValues fetchValues(List<Column> columns, RowRanges ranges) {
+    return new PendingValues(
+        segment,
+        getOrigin().fileRows(),
+        readSourceRows(ranges),
+        columns,
+        new PageDecoder(table.derivedColumns, columns),
+        context);
   }
 
   /**

@@ -92,14 +92,20 @@ public final class MatchedRows {
 
   /** Returns what {@link #fetchRows} reads for all rows. */
   public CompletableFuture<PageTotals> measurePages(List<Column> columns, ReadPriority priority) {
+    return measurePages(columns, rows, priority);
+  }
+
+  /** Returns what {@link #fetchRows} reads for {@code subset}. */
+  public CompletableFuture<PageTotals> measurePages(
+      List<Column> columns, List<RowRange> subset, ReadPriority priority) {
     List<Column> uncopied = selectColumns(columns, false);
     CompletableFuture<PageTotals> originals =
-        reader.measurePages(uncopied, uncopied.isEmpty() ? List.of() : rows, priority);
+        reader.measurePages(uncopied, uncopied.isEmpty() ? List.of() : subset, priority);
     return copy == null
         ? originals
         : originals.thenCombine(
             copy.reader.measurePages(
-                selectColumns(columns, true), locateCopies(rows, copy.firstRow), priority),
+                selectColumns(columns, true), locateCopies(subset, copy.firstRow), priority),
             PageTotals::plus);
   }
 

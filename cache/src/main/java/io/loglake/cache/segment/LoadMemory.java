@@ -5,7 +5,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The heap that segment builds use for compressed pages and sort arrays. Large and small builds
- * have separate limits, so fresh rows never wait for a cold scan. Thread-safe.
+ * have separate limits, so fresh rows never wait for a cold scan. The pages that queries read ahead
+ * have a third. Thread-safe.
  */
 public final class LoadMemory {
   private static final int PERMIT_BYTES = 1024;
@@ -13,6 +14,7 @@ public final class LoadMemory {
 
   private final Limit small;
   private final Limit large;
+  private final Limit readAhead;
   private final AtomicLong reservedBytes = new AtomicLong();
 
   private record Limit(int permitCount, Semaphore permits) {
@@ -25,6 +27,23 @@ public final class LoadMemory {
   LoadMemory(long capacityBytes) {
     small = Limit.create(capacityBytes / SMALL_SHARE_DIVISOR);
     large = Limit.create(capacityBytes - capacityBytes / SMALL_SHARE_DIVISOR);
+    readAhead = Limit.create(capacityBytes / SMALL_SHARE_DIVISOR);
+  }
+
+  /** Returns false, without waiting, if other reads hold the memory. */
+  public boolean tryReserveReadAhead(long bytes) {
+    boolean isReserved = readAhead.permits.tryAcquire(countPermits(bytes));
+    reservedBytes.addAndGet(isReserved ? bytes : 0);
+    return isReserved;
+  }
+
+  public void releaseReadAhead(long bytes) {
+    reservedBytes.addAndGet(-bytes);
+    readAhead.permits.release(countPermits(bytes));
+  }
+
+  private static int countPermits(long bytes) {
+    return Math.toIntExact(Math.ceilDiv(bytes, PERMIT_BYTES));
   }
 
   /** Waits for {@code bytes} and runs {@code build}. A build above the limit runs alone. */

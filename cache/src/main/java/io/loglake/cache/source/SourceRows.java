@@ -7,12 +7,13 @@ import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.format.FetchedRows;
+import io.loglake.format.MatchedRows;
+import io.loglake.format.PageTotals;
 import io.loglake.format.RowRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** Finds the rows of a segment in its files, and reads them from there. */
 public final class SourceRows {
@@ -74,24 +75,52 @@ public final class SourceRows {
   /** Fetches {@code fileRows} from the files of {@code segment}. Files without rows are omitted. */
   public static CompletableFuture<List<FetchedRows>> fetchRows(
       Segment segment, List<Column> columns, List<List<RowRange>> fileRows, ReadPriority priority) {
+    return requestFiles(
+        segment,
+        fileRows,
+        priority,
+        (file, rows, filePriority) -> file.fetchRows(columns, rows, filePriority));
+  }
+
+  /** Returns the bytes of the pages that {@link #fetchRows} reads. */
+  static CompletableFuture<Long> measureRows(
+      Segment segment, List<Column> columns, List<List<RowRange>> fileRows, ReadPriority priority) {
+    return requestFiles(
+            segment,
+            fileRows,
+            priority,
+            (file, rows, filePriority) -> file.measurePages(columns, rows, filePriority))
+        .thenApply(totals -> totals.stream().mapToLong(PageTotals::sizeBytes).sum());
+  }
+
+  private interface FileRequest<T> {
+    CompletableFuture<T> sendRequest(MatchedRows file, List<RowRange> rows, ReadPriority priority);
+  }
+
+  private static <T> CompletableFuture<List<T>> requestFiles(
+      Segment segment,
+      List<List<RowRange>> fileRows,
+      ReadPriority priority,
+      FileRequest<T> request) {
     ReadPriority matchPriority = SegmentLoader.isLookup(segment) ? ReadPriority.LOOKUP : priority;
-    List<CompletableFuture<FetchedRows>> requests =
-        IntStream.range(0, fileRows.size())
-            .filter(index -> !fileRows.get(index).isEmpty())
-            .mapToObj(
-                index ->
-                    !segment.getMatchedRows().isEmpty()
-                        ? segment
-                            .getMatchedRows()
-                            .get(index)
-                            .fetchRows(columns, fileRows.get(index), matchPriority)
-                        : segment
-                            .getTable()
-                            .getReaders()
-                            .openReader(segment.getFiles().get(index))
-                            .thenCompose(
-                                reader -> reader.fetchRows(columns, fileRows.get(index), priority)))
-            .toList();
+    List<CompletableFuture<T>> requests = new ArrayList<>();
+    for (int index = 0; index < fileRows.size(); index++) {
+      List<RowRange> rows = fileRows.get(index);
+      if (rows.isEmpty()) {
+        continue;
+      }
+      requests.add(
+          !segment.getMatchedRows().isEmpty()
+              ? request.sendRequest(segment.getMatchedRows().get(index), rows, matchPriority)
+              : segment
+                  .getTable()
+                  .getReaders()
+                  .openReader(segment.getFiles().get(index))
+                  .thenCompose(
+                      reader ->
+                          request.sendRequest(
+                              MatchedRows.ofCandidates(reader, rows), rows, priority)));
+    }
     return Futures.collectResults(requests);
   }
 

@@ -83,7 +83,11 @@ final class ExpressionScan {
   static ExpressionScan createOnPages(
       SegmentReader reader, List<Column> columns, Evaluator predicate) {
     return new ExpressionScan(
-        reader, predicate, ranges -> reader.fetchValues(columns, ranges).get(), List.of(), null);
+        reader,
+        predicate,
+        ranges -> reader.fetchValues(columns, ranges).readValues(),
+        List.of(),
+        null);
   }
 
   /** Returns how many rows of any column of a segment to decode at once. */

@@ -4,6 +4,7 @@ import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.RowRanges;
+import io.loglake.cache.source.PendingValues;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
@@ -53,6 +54,7 @@ public final class RowStream implements BatchStream {
   /** Batches whose pages are being fetched, so that a lookup waits for all segments at once. */
   private final List<Supplier<Batch>> pendingBatches = new ArrayList<>();
 
+  private final List<PendingValues> pendingReads = new ArrayList<>();
   private final Deque<Batch> readyBatches = new ArrayDeque<>();
   private int pendingRowCount;
   private int pendingRangeCount;
@@ -119,6 +121,8 @@ public final class RowStream implements BatchStream {
 
   private void clearPendingBatches() {
     pendingBatches.clear();
+    pendingReads.forEach(PendingValues::close);
+    pendingReads.clear();
     pendingRowCount = 0;
     pendingRangeCount = 0;
   }
@@ -321,13 +325,14 @@ public final class RowStream implements BatchStream {
         unreadParts.addAll(rows.reader.splitByTextBytes(rows.ranges, allColumns));
         return;
       }
-      Supplier<List<ColumnVector>> pages = rows.reader.fetchValues(missing, rows.ranges);
+      PendingValues pages = rows.reader.fetchValues(missing, rows.ranges);
+      pendingReads.add(pages);
       rows.readBatch(allColumns.stream().filter(column -> !missing.contains(column)).toList());
       pendingRowCount += (int) weightedRowCount;
       pendingRangeCount += rows.ranges.getCount();
       pendingBatches.add(
           () -> {
-            List<ColumnVector> vectors = pages.get();
+            List<ColumnVector> vectors = pages.readValues();
             IntStream.range(0, missing.size())
                 .forEach(index -> rows.vectors.put(missing.get(index), vectors.get(index)));
             return filterRows(rows, conditions);

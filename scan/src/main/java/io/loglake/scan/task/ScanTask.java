@@ -59,6 +59,7 @@ public final class ScanTask implements ReadContext {
   private final List<Condition> searchableConditions;
   private final List<ShardView> views = new ArrayList<>();
   private final Set<DataFile> unreadableFiles = new HashSet<>();
+  private final FetchMemory fetchMemory;
   private long hitCount;
   private @Nullable List<Column> readColumns;
 
@@ -72,6 +73,7 @@ public final class ScanTask implements ReadContext {
     dictionaries = scope.dictionaries();
     snapshot = scope.snapshot();
     context = scope.context();
+    fetchMemory = new FetchMemory(context);
     schema = scope.getSchema();
     cohorts = scope.cohorts();
     predicates = ScanPredicates.extract(schema, pipeline.scan().columns(), pipeline.getPredicate());
@@ -347,6 +349,16 @@ public final class ScanTask implements ReadContext {
   @Override
   public boolean isCostly() {
     return context.isCostly();
+  }
+
+  @Override
+  public void checkCanceled() {
+    context.checkCanceled();
+  }
+
+  @Override
+  public void setFetchedSize(long pageBytes, long decodedBytes) {
+    fetchMemory.setSize(pageBytes, decodedBytes);
   }
 
   @Override
