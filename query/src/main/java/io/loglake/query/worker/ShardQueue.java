@@ -30,9 +30,14 @@ final class ShardQueue {
   /** Identifies the scheduler's entry for the first step. Entries that it replaced do nothing. */
   private @Nullable Object queuedEntryId;
 
-  /** The running steps that have left their passes. */
+  /**
+   * The running steps that have left their passes or started without one. They may run or wait for
+   * any length of time, so no pass may depend on their end.
+   */
   private final Set<Step> detachedSteps = new HashSet<>();
 
+  private boolean readsProtectedRows;
+  private boolean isCanceled;
   private int runningCount;
   private int startedShardCount;
   private long expectedResultBytes;
@@ -44,7 +49,10 @@ final class ShardQueue {
     /** Is called once, after the last step. */
     void finishTask();
 
-    /** Returns whether the cache keeps the rows of the task, which then has no loads to share. */
+    /**
+     * Returns whether the cache keeps the rows of the task, which then has no loads to share. Is
+     * called once, before the first step and without a core or a lock, so it may wait for I/O.
+     */
     default boolean readsProtectedRows() {
       return false;
     }
@@ -103,7 +111,9 @@ final class ShardQueue {
 
   /** Queues the first step. */
   void start() {
+    boolean isProtected = canShare && runner.readsProtectedRows();
     synchronized (lock) {
+      readsProtectedRows = isProtected;
       if (canShare) {
         sharedScans.addQueue(this);
       }
@@ -111,11 +121,27 @@ final class ShardQueue {
     }
   }
 
+  /**
+   * Replaces the waiting steps with one that waits for no pass. The runner must end that step at
+   * once.
+   */
+  void cancelSteps() {
+    synchronized (lock) {
+      isCanceled = true;
+      if (steps.stream().anyMatch(step -> step.pass != null)) {
+        List<Shard> shards = removeSteps();
+        steps.add(new Step(shards, null, Long.MIN_VALUE));
+        submitFirstStep();
+      }
+    }
+  }
+
   /** Replaces the steps with one for each shard, in the order of their passes. */
   void joinPasses() {
     if (detachedSteps.size() == maxRunningCount
         || !schedule.canJoinPasses()
-        || runner.readsProtectedRows()) {
+        || readsProtectedRows
+        || isCanceled) {
       return;
     }
     for (Shard shard : removeSteps()) {
@@ -213,6 +239,8 @@ final class ShardQueue {
         startedShardCount += step.shards.size();
         if (step.pass != null) {
           step.pass.startMember();
+        } else if (canShare) {
+          detachedSteps.add(step);
         }
       }
       submitFirstStep();

@@ -138,15 +138,17 @@ final class Task implements AutoCloseable {
                     request.costClass()),
             limitBytes / (driverCount + 1));
     account.addCancelAction(work.schedule()::leaveBacklog);
-    new ShardQueue(
+    ShardQueue queue =
+        new ShardQueue(
             resources.sharedScans(),
             work.schedule(),
             request.tableId(),
             ShardGroups.groupShards(
                 request.shards(), fragment, request.isLookup(), resources.policy()),
             driverCount,
-            new StepRunner(work))
-        .start();
+            new StepRunner(work));
+    queue.start();
+    account.addCancelAction(queue::cancelSteps);
   }
 
   private Driver takeDriver(Work work, ShardQueue.@Nullable PassMembership membership) {
@@ -325,10 +327,15 @@ final class Task implements AutoCloseable {
 
     @Override
     public boolean readsProtectedRows() {
-      return work.snapshot()
-          .findTable(request.tableId())
-          .filter(table -> resources.scans().readsProtectedRows(table, work.fragment().plan()))
-          .isPresent();
+      try {
+        return work.snapshot()
+            .findTable(request.tableId())
+            .filter(table -> resources.scans().readsProtectedRows(table, work.fragment().plan()))
+            .isPresent();
+      } catch (RuntimeException | StackOverflowError failure) {
+        account.cancel(LogLakeException.from(failure));
+        return false;
+      }
     }
 
     @Override

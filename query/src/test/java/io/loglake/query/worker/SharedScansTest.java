@@ -167,6 +167,46 @@ class SharedScansTest {
   }
 
   @Test
+  void finishesOtherTasksWhileAStepFromBeforeTheSharingIsBlocked() {
+    startTask(
+        "a",
+        0,
+        shards -> {
+          if (shards.contains(SHARDS.getFirst())) {
+            assertThat(currentMembership).isNull();
+            startTasks("b", "c");
+            runOtherTasks();
+            startTasks("d", "e");
+            runOtherTasks();
+            assertThat(events).contains("b", "c", "d", "e");
+            assertThat(retainedShards).isEmpty();
+          }
+          return true;
+        });
+    runThreads();
+    assertThat(events).endsWith("a2", "a");
+  }
+
+  @Test
+  void finishesACanceledTaskWhoseStepsWaitForAPass() {
+    ShardQueue blocker = createIdleQueue();
+    for (int tableId = 2; tableId < 4; tableId++) {
+      sharedScans
+          .findPass(new SharedScans.TableShard(tableId, SHARDS.getFirst()), 0)
+          .addMember(blocker, 0);
+    }
+    ShardQueue queue = startTask("a", 0, _ -> false);
+    startTasks("b");
+    runThreads();
+    assertThat(events).isEmpty();
+
+    queue.cancelSteps();
+    runThreads();
+
+    assertThat(events).containsExactly("a012", "a");
+  }
+
+  @Test
   void opensThePassOfAnOlderQueryBeforeTheEndOfTheCycle() {
     List<ShardPass> passes = new ArrayList<>();
     ShardQueue newer = createIdleQueue();
@@ -222,7 +262,7 @@ class SharedScansTest {
   }
 
   /** {@code step} returns whether the task needs more steps. */
-  private void startTask(String name, long resultBytesPerStep, Predicate<List<Shard>> step) {
+  private ShardQueue startTask(String name, long resultBytesPerStep, Predicate<List<Shard>> step) {
     ShardQueue.Runner runner =
         new ShardQueue.Runner() {
           private long resultBytes;
@@ -240,18 +280,26 @@ class SharedScansTest {
           }
 
           @Override
+          public boolean readsProtectedRows() {
+            assertThat(Thread.holdsLock(sharedScans)).as("holds the lock during I/O").isFalse();
+            return false;
+          }
+
+          @Override
           public void finishTask() {
             events.add(name);
           }
         };
-    new ShardQueue(
+    ShardQueue queue =
+        new ShardQueue(
             sharedScans,
             policy.openSchedule("user", arrivalNanos++, 0, false, CostHistory.CostClass.ORDINARY),
             1,
             List.of(SHARDS.subList(0, 2), SHARDS.subList(2, 3)),
             1,
-            runner)
-        .start();
+            runner);
+    queue.start();
+    return queue;
   }
 
   private void runThreads() {
