@@ -1,5 +1,6 @@
 package io.loglake.engine.value;
 
+import io.loglake.engine.memory.Cancellation;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -38,6 +39,7 @@ public final class ValueKeys {
       case Map<?, ?> entries -> writeValue(writer, ValueOrder.listEntries(entries));
       default -> {
         List<?> elements = (List<?>) value;
+        Cancellation.checkStep(elements.size());
         writer.writeVarLong(elements.size());
         elements.forEach(element -> writeValue(writer, element));
       }

@@ -9,6 +9,7 @@ import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.core.vector.Vectors;
+import io.loglake.engine.memory.Cancellation;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -89,9 +90,11 @@ public final class ValueOrder {
               ((String) right).getBytes(StandardCharsets.UTF_8));
       case byte[] bytes -> Arrays.compareUnsigned(bytes, (byte[]) right);
       case Map<?, ?> entries -> compareBoxed(listEntries(entries), listEntries((Map<?, ?>) right));
-      default ->
-          Arrays.compare(
-              ((List<?>) left).toArray(), ((List<?>) right).toArray(), ValueOrder::compareBoxed);
+      default -> {
+        Cancellation.checkStep(Math.max(((List<?>) left).size(), ((List<?>) right).size()));
+        yield Arrays.compare(
+            ((List<?>) left).toArray(), ((List<?>) right).toArray(), ValueOrder::compareBoxed);
+      }
     };
   }
 
@@ -105,7 +108,10 @@ public final class ValueOrder {
       case BigDecimal number -> number.stripTrailingZeros();
       case Interval interval -> List.of(interval.countWholeDays(), interval.getMicrosOfDay());
       case byte[] bytes -> ByteBuffer.wrap(bytes);
-      case List<?> elements -> elements.stream().map(ValueOrder::normalize).toList();
+      case List<?> elements -> {
+        Cancellation.checkStep(elements.size());
+        yield elements.stream().map(ValueOrder::normalize).toList();
+      }
       case null, default -> value;
     };
   }

@@ -3,6 +3,7 @@ package io.loglake.query.worker;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.memory.Batches;
+import io.loglake.engine.memory.Cancellation;
 import io.loglake.engine.memory.SpillFile;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,6 +72,7 @@ final class OutputBuffer {
 
   /** Adds rows and returns a future that completes when the producer may continue. */
   CompletableFuture<Boolean> addBatch(Batch batch) {
+    account.checkCanceled();
     long batchBytes = batch.getSizeBytes();
     if (batchBytes > 2 * PAGE_BYTES && batch.rowCount() > 1) {
       int sliceRowCount = (int) Math.max(1, batch.rowCount() * PAGE_BYTES / batchBytes);
@@ -175,8 +177,13 @@ final class OutputBuffer {
           Stream.<List<Chunk>>generate(ArrayList::new).limit(partition.count()).toList();
       for (Chunk page : pages) {
         account.checkCanceled();
+        // A driver's context could yield its core, while other drivers wait for this monitor.
         List<List<Batch>> parts =
-            Protocol.partitionRows(page.rows.get(), partition.keyColumns(), partition.count());
+            ScopedValue.where(Cancellation.CONTEXT, account)
+                .call(
+                    () ->
+                        Protocol.partitionRows(
+                            page.rows.get(), partition.keyColumns(), partition.count()));
         for (int index = 0; index < parts.size(); index++) {
           if (!parts.get(index).isEmpty()) {
             chunks.get(index).add(storeRows(parts.get(index)));
