@@ -13,6 +13,7 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.format.encoding.ParquetSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -67,6 +68,9 @@ public final class RowInsertion implements AutoCloseable {
     /** The rows, their copy by day, the sort entries with one staged column, and the file. */
     private static final int ENCODING_FACTOR = 4;
 
+    /** The empty dictionary, the buffers, the bounds and the metadata of one column chunk. */
+    private static final long ENCODER_BYTES_PER_CHUNK = 8 << 10;
+
     /**
      * Returns resources of at most {@code maxHeapBytes}, or the least. Large files come before
      * threads.
@@ -86,6 +90,20 @@ public final class RowInsertion implements AutoCloseable {
       return Math.min(
           LongMath.saturatedMultiply(inputBytes, ENCODING_FACTOR),
           bufferBytes * (1 + (long) ENCODING_FACTOR * parallelism));
+    }
+
+    /**
+     * Returns the heap that the encoders of {@code schema} use in addition to {@link
+     * #estimateHeapBytes}, however few rows they encode.
+     */
+    public long estimateEncoderBytes(TableSchema schema, long inputBytes) {
+      long chunkCount =
+          schema.columns().stream()
+              .mapToLong(column -> ParquetSchema.getLeaves(column).size())
+              .sum();
+      return ENCODER_BYTES_PER_CHUNK
+          * chunkCount
+          * (inputBytes <= bufferBytes ? 1 : parallelism + 1);
     }
   }
 

@@ -4,6 +4,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
@@ -12,14 +13,22 @@ import io.loglake.format.RowTextLimit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Gives the rows of one statement all columns of their table, as a {@code TableWrite} needs. */
 final class InsertedRows {
+  /** A value or an offset, and a NULL flag, in arrays with spare capacity. */
+  private static final int DEFAULT_VALUE_BYTES = 18;
 
   private final TableDefinition table;
-  private final List<Column> targets;
+
+  /** For each column of the table, its index among the targets, or -1. */
+  private final int[] targetIndexes;
+
+  private final int defaultColumnCount;
   private final long arrivalMillis;
   private long rowCount;
 
@@ -27,9 +36,15 @@ final class InsertedRows {
   InsertedRows(
       TableDefinition table, List<Column> targets, long earlierRowCount, long arrivalMillis) {
     this.table = table;
-    this.targets = targets;
+    targetIndexes = table.schema().columns().stream().mapToInt(targets::indexOf).toArray();
+    defaultColumnCount = targetIndexes.length - targets.size();
     this.arrivalMillis = arrivalMillis;
     rowCount = earlierRowCount;
+  }
+
+  /** Returns the most bytes that {@link #expandRows} adds to one row. */
+  long getAddedBytesPerRow() {
+    return (long) DEFAULT_VALUE_BYTES * defaultColumnCount;
   }
 
   /** {@code values} has the target columns. Throws if a row violates NOT NULL. */
@@ -41,10 +56,13 @@ final class InsertedRows {
       }
     }
     List<ColumnVector> vectors = new ArrayList<>();
+    Map<DataType, ColumnVector> nullsByType = new HashMap<>();
     for (Column column : table.schema().columns()) {
-      int index = targets.indexOf(column);
+      int index = targetIndexes[vectors.size()];
       ColumnVector vector =
-          index >= 0 ? values.getColumn(index) : createDefaults(column, values.rowCount());
+          index >= 0
+              ? values.getColumn(index)
+              : createDefaults(column, values.rowCount(), nullsByType);
       if (!column.nullable() && IntStream.range(0, values.rowCount()).anyMatch(vector::isNull)) {
         throw new LogLakeException(
             ErrorCode.NOT_NULL_VIOLATION,
@@ -57,9 +75,11 @@ final class InsertedRows {
     return new Batch(vectors, values.rowCount());
   }
 
-  private ColumnVector createDefaults(Column column, int count) {
+  private ColumnVector createDefaults(
+      Column column, int count, Map<DataType, ColumnVector> nullsByType) {
     if (!Column.HIDDEN_COLUMNS.contains(column)) {
-      return Vectors.createVector(column.type(), Collections.nCopies(count, null));
+      return nullsByType.computeIfAbsent(
+          column.type(), type -> Vectors.createVector(type, Collections.nCopies(count, null)));
     }
     long[] values = new long[count];
     if (column.equals(Column.SOURCE_OFFSET)) {

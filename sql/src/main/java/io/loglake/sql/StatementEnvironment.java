@@ -10,6 +10,8 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.memory.Cancellation;
+import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.format.InsertedFileStream;
 import io.loglake.sql.binder.BindEnvironment;
@@ -253,7 +255,15 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
 
   @Override
   public BatchStream openInsertedFiles(TableWrite write, List<Column> columns) {
-    return new InsertedFileStream(service.getObjectStore(), write.insertedFiles(), columns);
+    MemoryAccount memory = new MemoryAccount(Cancellation.CONTEXT.get());
+    return new InsertedFileStream(
+        service.getObjectStore(),
+        write.insertedFiles(),
+        columns,
+        bytes -> {
+          memory.updateUsage(bytes);
+          memory.release(memory.getUsedBytes() - bytes);
+        });
   }
 
   @Override

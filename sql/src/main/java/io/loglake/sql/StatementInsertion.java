@@ -4,6 +4,8 @@ import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
+import io.loglake.engine.memory.Batches;
+import io.loglake.engine.memory.Cancellation;
 import io.loglake.format.RowInsertion;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,12 +19,19 @@ final class StatementInsertion implements AutoCloseable {
   /** The most bytes of rows that one statement keeps in memory. */
   static final long MAX_RETAINED_BYTES = 2 << 20;
 
+  /** The most bytes of the omitted columns of the rows that are expanded at a time. */
+  private static final long MAX_EXPANSION_BYTES = 2 << 20;
+
   private final TransactionChanges changes;
   private final TableDefinition table;
   private final InsertedRows expander;
   private final WriteSize initialSize;
   private final List<Batch> retainedRows = new ArrayList<>();
   private WriteSize size;
+
+  /** The heap of the transaction's changes so far, with the buffers of {@link #insertion}. */
+  private long heldBytes;
+
   private @Nullable RowInsertion insertion;
 
   StatementInsertion(
@@ -31,12 +40,25 @@ final class StatementInsertion implements AutoCloseable {
     this.table = table;
     initialSize = changes.getWriteSize();
     size = initialSize;
+    heldBytes = initialSize.heapBytes();
     expander = new InsertedRows(table, targets, initialSize.insertedRowCount(), arrivalMillis);
   }
 
   /** {@code values} has the target columns. */
   void addRows(Batch values) {
-    Batch rows = expander.expandRows(values);
+    long rowBytes = expander.getAddedBytesPerRow();
+    int sliceRowCount =
+        Math.clamp(MAX_EXPANSION_BYTES / Math.max(1, rowBytes), 1, Integer.MAX_VALUE);
+    for (int start = 0; start < values.rowCount(); start += sliceRowCount) {
+      Cancellation.checkQuery();
+      int rowCount = Math.min(sliceRowCount, values.rowCount() - start);
+      changes.reserveWriteBytes(heldBytes + rowBytes * rowCount);
+      addExpandedRows(expander.expandRows(Batches.slice(values, start, rowCount)));
+    }
+    changes.reserveWriteBytes(heldBytes);
+  }
+
+  private void addExpandedRows(Batch rows) {
     if (insertion != null) {
       insertion.addRows(rows);
       return;
@@ -44,12 +66,15 @@ final class StatementInsertion implements AutoCloseable {
     retainedRows.add(rows);
     size = size.addRows(List.of(rows), List.of());
     if (size.insertedBytes() - initialSize.insertedBytes() <= MAX_RETAINED_BYTES) {
-      changes.reserveWriteBytes(size.heapBytes());
+      heldBytes = size.heapBytes();
       return;
     }
     RowInsertion.Resources resources = changes.getWriteMemory().planInsertion();
-    changes.reserveWriteBytes(
-        initialSize.heapBytes() + resources.estimateHeapBytes(Long.MAX_VALUE));
+    heldBytes =
+        initialSize.heapBytes()
+            + resources.estimateHeapBytes(Long.MAX_VALUE)
+            + resources.estimateEncoderBytes(table.schema(), Long.MAX_VALUE);
+    changes.reserveWriteBytes(heldBytes);
     insertion = changes.createInsertion(table, resources);
     retainedRows.forEach(insertion::addRows);
     retainedRows.clear();

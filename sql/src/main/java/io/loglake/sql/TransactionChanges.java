@@ -231,12 +231,7 @@ final class TransactionChanges {
           pending.mergeWrites(
               definitions ->
                   replayDefinitions(service.getCatalog().createValidationBatch(), definitions));
-      boolean mayRewriteInsertedFiles =
-          writes.stream()
-              .anyMatch(
-                  write -> !write.insertedFiles().isEmpty() && !write.deletedRowIds().isEmpty());
-      reserveWriteBytes(
-          getWriteSize().heapBytes() + getWriteSize().estimateCommitBytes(mayRewriteInsertedFiles));
+      reserveWriteBytes(getWriteSize().heapBytes() + getWriteSize().estimateCommitBytes(writes));
       queryFactory
           .get()
           .runToCompletion(

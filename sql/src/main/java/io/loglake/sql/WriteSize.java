@@ -63,11 +63,27 @@ record WriteSize(long insertedRowCount, long insertedBytes, long deletedRowCount
     return sum;
   }
 
-  /** Returns the heap that the commit needs in addition to {@code heapBytes}. */
-  long estimateCommitBytes(boolean mayRewriteInsertedFiles) {
+  /** Returns the heap that the commit of {@code writes} needs in addition to {@code heapBytes}. */
+  long estimateCommitBytes(List<TableWrite> writes) {
+    long inputBytes =
+        writes.stream().anyMatch(WriteSize::mayRewriteInsertedFiles)
+            ? Long.MAX_VALUE
+            : insertedBytes;
+    RowInsertion.Resources resources = RowInsertion.Resources.COMMIT;
+    // The tables are encoded one after another.
+    long encoderBytes =
+        writes.stream()
+            .filter(write -> !write.insertedRows().isEmpty() || mayRewriteInsertedFiles(write))
+            .mapToLong(write -> resources.estimateEncoderBytes(write.table().schema(), inputBytes))
+            .max()
+            .orElse(0);
     return COMMIT_BYTES_PER_DELETED_ROW * deletedRowCount
-        + RowInsertion.Resources.COMMIT.estimateHeapBytes(
-            mayRewriteInsertedFiles ? Long.MAX_VALUE : insertedBytes);
+        + resources.estimateHeapBytes(inputBytes)
+        + encoderBytes;
+  }
+
+  private static boolean mayRewriteInsertedFiles(TableWrite write) {
+    return !write.insertedFiles().isEmpty() && !write.deletedRowIds().isEmpty();
   }
 
   static long countRows(List<Batch> batches) {

@@ -1,0 +1,13 @@
+# CH12: many single-row inserts into a wide table ended a query node
+
+**Found by.** An independent model tester.
+
+**How it showed.** 400 connections each inserted one row into 1,500 columns. In about half of the runs the node exited with `OutOfMemoryError`.
+
+**Cause.** `WriteSize.estimateCommitBytes` reserved a multiple of the rows' bytes. A file's encoder also has a dictionary, buffers, bounds and metadata for each column, however few rows it gets.
+
+**Fix.** A commit, and a statement that stores files while it runs, reserve 8 KiB for each column chunk and concurrent encoder. The figure is the sum of the initial arrays and objects, rounded up; it was not measured.
+
+**Test.** `InsertionMemoryTest.reservesAnEncoderForEachColumnAtTheCommit`.
+
+**Cost.** A commit into 1,500 columns reserves 12 MiB. Of the 400 simultaneous inserts on a node of 4 GiB, about nine in ten get `53000` and must be retried.
