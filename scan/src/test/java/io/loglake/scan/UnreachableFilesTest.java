@@ -1,6 +1,7 @@
 package io.loglake.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.cache.shard.ShardCache;
@@ -10,9 +11,12 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.vector.Batch;
+import io.loglake.engine.memory.SimpleQueryContext;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.Plans.Measure;
+import io.loglake.scan.streaming.StreamingPolicy;
+import io.loglake.testing.ExpectedFailure;
 import io.loglake.workload.EventBatchBuilder;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventSchema;
@@ -133,6 +137,56 @@ class UnreachableFilesTest {
 
     assertThatThrownBy(() -> countRows("region", List.of())).hasMessageContaining("No replica");
     assertThat(countRows("page", List.of())).isEqualTo(rowCount);
+  }
+
+  @Test
+  void answersFromCachedInputsAlthoughThoseOfAnotherCompactionAreUnusable() {
+    appendRows(5);
+    appendRows(5);
+    List<DataFile> packedFiles =
+        table.getSnapshot().files().stream().map(file -> compactFiles(List.of(file), 1)).toList();
+    countRows("page", List.of());
+    appendRows(5);
+    DataFile uncachedFile = table.getSnapshot().files().getLast();
+    List<Expression> isRecent = List.of(plans.compare("event_time", ">=", nowMillis));
+    long rowCount = appendRows(5);
+    DataFile recentFile = table.getSnapshot().files().getLast();
+    DataFile uncachedOutput = compactFiles(List.of(uncachedFile), 1);
+    assertThat(countRows("page", isRecent)).isEqualTo(rowCount);
+    // The output of the first compaction is in use, so no view can have the set of both inputs.
+    DataFile firstOutput = compactFiles(List.of(packedFiles.getFirst(), uncachedOutput), 2);
+    ShardCache shard =
+        table.service.getCache().getTable(table.getSnapshot()).getShard(WHOLE_TABLE.getFirst());
+    shard.publishSets(List.of(shard.getFileSet(List.of(firstOutput))));
+    compactFiles(List.of(packedFiles.getLast()), 2);
+    table.store.unreachablePaths.add(compactFiles(List.of(recentFile), 1).path());
+
+    assertThat(countRows("page", isRecent)).isEqualTo(rowCount);
+  }
+
+  @Test
+  @ExpectedFailure(value = "CH16", message = "No replica is reachable")
+  void answersAStreamedScanFromTheCacheWhileItsFileIsUnreachable() {
+    appendRows(20);
+    PlanNode plan =
+        Plans.aggregate(
+            plans.scan(List.of()), List.of(plans.column("page")), List.of(Measure.of("count")));
+    List<List<Object>> expected = table.execute(plan, table.getSnapshot(), WHOLE_TABLE);
+    compactFiles(table.getSnapshot().files(), 1);
+    makeFilesUnreachable();
+    assertThat(table.execute(plan, table.getSnapshot(), WHOLE_TABLE)).hasSameElementsAs(expected);
+
+    assertThatCode(
+            () ->
+                assertThat(
+                        table.execute(
+                            plan,
+                            table.getSnapshot(),
+                            WHOLE_TABLE,
+                            new SimpleQueryContext(),
+                            StreamingPolicy.ALWAYS))
+                    .hasSameElementsAs(expected))
+        .doesNotThrowAnyException();
   }
 
   private DataFile compactFiles(List<DataFile> inputs, int level) {

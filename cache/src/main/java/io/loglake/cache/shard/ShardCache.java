@@ -1,5 +1,6 @@
 package io.loglake.cache.shard;
 
+import com.google.common.collect.Sets;
 import io.loglake.cache.ShardView;
 import io.loglake.cache.TableCache;
 import io.loglake.cache.segment.Segment;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -328,7 +330,7 @@ public final class ShardCache {
     List<FileSet> reusedSets = uncovered == null ? List.of() : compactedCover.sets;
     List<DataFile> otherFiles = uncovered == null ? files : uncovered;
     if (key.allowsReplacedFiles) {
-      view = createViewOfReplacedFiles(otherFiles, reusedSets);
+      view = createViewOfReplacedFiles(otherFiles, reusedSets, new HashSet<>());
     }
     if (view == null) {
       List<FileSet> cover = coverFiles(otherFiles);
@@ -349,14 +351,21 @@ public final class ShardCache {
     return view;
   }
 
+  /**
+   * Returns a view that reads cached inputs of compactions in place of their outputs, or null if
+   * there are none. No published set can supply the {@code unusablePaths}, to which this adds.
+   */
   private @Nullable ShardView createViewOfReplacedFiles(
-      List<DataFile> files, List<FileSet> reusedSets) {
+      List<DataFile> files, List<FileSet> reusedSets, Set<String> unusablePaths) {
     Map<String, DataFile> uncovered = indexFiles(files);
     boolean hasReplacedFiles = false;
     for (TableChange compaction : table.getCompactionsNewestFirst()) {
       List<DataFile> outputs = compaction.addedFiles().stream().filter(this::overlaps).toList();
       if (outputs.stream().allMatch(file -> uncovered.containsKey(file.path()))
           && outputs.stream().anyMatch(file -> !publishedCountByPath.containsKey(file.path()))
+          && compaction.removedFiles().stream()
+              .map(DataFile::path)
+              .noneMatch(unusablePaths::contains)
           && hasCachedInputs(compaction)) {
         outputs.forEach(file -> uncovered.remove(file.path()));
         compaction.removedFiles().stream()
@@ -369,8 +378,9 @@ public final class ShardCache {
       return null;
     }
     List<FileSet> cover = coverWithPublishedSets(uncovered);
-    if (!indexFiles(files).keySet().containsAll(uncovered.keySet())) {
-      return null;
+    if (unusablePaths.addAll(Sets.difference(uncovered.keySet(), indexFiles(files).keySet()))) {
+      // The inputs of the other compactions may be the only reachable copy of their rows.
+      return createViewOfReplacedFiles(files, reusedSets, unusablePaths);
     }
     List<FileSet> newSets = packFiles(uncovered.values());
     newSets.forEach(this::markPublished);

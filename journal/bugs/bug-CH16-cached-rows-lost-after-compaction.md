@@ -1,0 +1,23 @@
+# CH16: cached rows became unreadable after a compaction
+
+**Found by.** `BlobMinorityTest` failed once in CI. The causes were found by reading, and are inferred: the failure did not repeat on a real cluster.
+
+**How it showed.** After a compaction, all replicas of one file were down. A query of rows that had been cached failed with `58030`.
+
+**Cause.** A node reads the cached inputs of a compaction until its output is loaded. Four paths gave up those inputs while they were the only usable copy:
+
+1. A switch warmed only the columns that were in use at the start of its round.
+2. After a failed read, an output counted as reachable if its footer was cached.
+3. That check omitted files that had shared a segment with an input, and stopped substitution for all compactions of the next 20 s.
+4. If the inputs of one compaction were cached only in a set with a file that the view could not use, `createViewOfReplacedFiles` gave up the inputs of all compactions of the shard.
+
+The first guess, a streamed scan, was wrong: the test's table is too small for that path.
+
+**Fix.** The columns in use are read again before sets are published. The footers of all files of the new sets are read again, and only those sets are published (both bc680845).
+A view now omits only the compactions whose inputs it cannot use.
+
+**Test.** `UnreachableFilesTest` has a case for each cause. That of the fourth publishes one set directly, in place of a round of maintenance.
+
+**Cost.** A footer read for each new file after a failed read. A view may be built in several attempts.
+
+**Not changed.** A streamed scan reads the files and not the cache, so it still needs a replica of each. The rows of the set in the fourth cause are still loaded again from the outputs.
