@@ -78,6 +78,12 @@ public interface DefinitionBatch {
    */
   void requireBackup();
 
+  /**
+   * Runs {@code check} before each attempt to submit this batch. If it throws, there is no further
+   * attempt, and the commit fails: with {@code UNAVAILABLE} if an earlier one may have succeeded.
+   */
+  void setCancellationCheck(Runnable check);
+
   /** Returns the values whose keys start with {@code keyPrefix}, with this batch's changes. */
   Map<String, String> findProperties(String keyPrefix);
 

@@ -365,12 +365,20 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
 
   @Override
   public CommandResult submitRequest(CatalogStateMachine.Request request) {
+    return submitRequest(request, () -> {});
+  }
+
+  @Override
+  protected CommandResult submitRequest(
+      CatalogStateMachine.Request request, Runnable cancellationCheck) {
     var attempts = new SubmissionAttempts();
+    Function<String, SubmitReply> attempt =
+        leader -> submitTo(leader, request, attempts, cancellationCheck);
     try {
-      SubmitReply reply = leaderCaller.retryOnLeader(leader -> submitTo(leader, request, attempts));
+      SubmitReply reply = leaderCaller.retryOnLeader(attempt);
       if (reply.result().errorCode() == ErrorCode.UNAVAILABLE) {
         synchronizeActiveReplica();
-        reply = leaderCaller.retryOnLeader(leader -> submitTo(leader, request, attempts));
+        reply = leaderCaller.retryOnLeader(attempt);
       }
       if (!applyUpdate(reply.update())) {
         synchronizeReplica();
@@ -382,8 +390,14 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   }
 
   private SubmitReply submitTo(
-      String address, CatalogStateMachine.Request request, SubmissionAttempts attempts) {
+      String address,
+      CatalogStateMachine.Request request,
+      SubmissionAttempts attempts,
+      Runnable cancellationCheck) {
     CatalogProtocol.Deadline deadline = leaderClock.createDeadline(SUBMIT_TIMEOUT);
+    // After the deadline is set, so that nothing is appended later than SUBMIT_TIMEOUT after a
+    // cancel.
+    cancellationCheck.run();
     attempts.recordAttempt(deadline);
     return router.callAndWait(
         address,
@@ -501,7 +515,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
             "",
             new Command.Suspend(
                 catalogId, ObjectPaths.createRandomId(new SecureRandom()), true, reason)),
-        new SubmissionAttempts());
+        new SubmissionAttempts(),
+        () -> {});
     return new Suspension(true, reason, 0).createError();
   }
 

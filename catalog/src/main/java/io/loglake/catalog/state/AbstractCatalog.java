@@ -47,6 +47,13 @@ public abstract class AbstractCatalog implements Catalog {
   /** Returns once the local replica reflects the outcome of {@code request}. */
   public abstract CommandResult submitRequest(CatalogStateMachine.Request request);
 
+  /** Runs {@code cancellationCheck} before each attempt to send {@code request}. */
+  protected CommandResult submitRequest(
+      CatalogStateMachine.Request request, Runnable cancellationCheck) {
+    cancellationCheck.run();
+    return submitRequest(request);
+  }
+
   /** Returns once the local replica holds every commit acknowledged before this call. */
   public abstract void synchronizeReplica();
 
@@ -369,12 +376,14 @@ public abstract class AbstractCatalog implements Catalog {
 
   public CommandResult submitCommand(Command command) {
     return submitCommand(
-        command, state.getHeader().isInitialized() ? state.getIncarnation() : null);
+        command, state.getHeader().isInitialized() ? state.getIncarnation() : null, () -> {});
   }
 
-  private CommandResult submitCommand(Command command, @Nullable Incarnation incarnation) {
+  private CommandResult submitCommand(
+      Command command, @Nullable Incarnation incarnation, Runnable cancellationCheck) {
     String requestId = ObjectPaths.createRandomId(random) + ObjectPaths.createRandomId(random);
-    return submitRequest(new CatalogStateMachine.Request(requestId, command, incarnation))
+    return submitRequest(
+            new CatalogStateMachine.Request(requestId, command, incarnation), cancellationCheck)
         .throwIfError();
   }
 
@@ -392,7 +401,10 @@ public abstract class AbstractCatalog implements Catalog {
       CommandResult result =
           batch.isEmpty()
               ? CommandResult.APPLIED
-              : submitCommand(batch.createCommand(sequence, fileUpdates), incarnation);
+              : submitCommand(
+                  batch.createCommand(sequence, fileUpdates),
+                  incarnation,
+                  batch.getCancellationCheck());
       if (result.isApplied()) {
         // An empty batch waits too, because it may repeat a statement whose backup failed.
         confirmDurability(incarnation, batch.allowsFullStore());

@@ -45,6 +45,7 @@ final class TransactionBuilder implements DefinitionBatch {
   private final Map<Long, FileChange> fileChanges = new TreeMap<>();
   private boolean hasListedTables;
   private boolean requiresBackup;
+  private Runnable cancellationCheck = () -> {};
   private int tableCount;
   private long lastAssignedSnapshotId;
 
@@ -207,6 +208,11 @@ final class TransactionBuilder implements DefinitionBatch {
   }
 
   @Override
+  public void setCancellationCheck(Runnable check) {
+    cancellationCheck = check;
+  }
+
+  @Override
   public Map<String, String> findProperties(String keyPrefix) {
     readPrefixes.add(keyPrefix);
     Map<String, String> values =
@@ -306,6 +312,10 @@ final class TransactionBuilder implements DefinitionBatch {
       }
     }
     return Optional.empty();
+  }
+
+  Runnable getCancellationCheck() {
+    return cancellationCheck;
   }
 
   boolean isEmpty() {

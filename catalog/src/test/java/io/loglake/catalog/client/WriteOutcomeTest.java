@@ -13,6 +13,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.rpc.RpcMethod;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -80,6 +81,34 @@ class WriteOutcomeTest {
       } finally {
         Thread.interrupted();
       }
+
+      assertTableExists(client);
+    }
+  }
+
+  @Test
+  void stopsResendingACanceledStatement() {
+    try (var cluster = new TestCluster(directory, 1).startAll()) {
+      CatalogClient client = cluster.startClient("client");
+      createTable(client, "events");
+      var checkCount = new AtomicInteger();
+      Runnable cancellationCheck =
+          () -> {
+            // The first attempt is lost, and a second one would arrive.
+            cluster.delaysSubmissions = checkCount.incrementAndGet() == 1;
+            if (checkCount.get() > 1) {
+              throw new LogLakeException(ErrorCode.QUERY_CANCELED, "The client has disconnected");
+            }
+          };
+
+      assertFailsWith(
+          ErrorCode.UNAVAILABLE,
+          () ->
+              client.changeDefinitions(
+                  batch -> {
+                    batch.dropTable("events");
+                    batch.setCancellationCheck(cancellationCheck);
+                  }));
 
       assertTableExists(client);
     }
