@@ -94,6 +94,15 @@ final class DefinitionExecutor {
     return targets;
   }
 
+  /** Returns whether {@code command} is valid in {@code preview}, and is not skipped. */
+  boolean isApplicable(DefinitionBatch preview, Command.Definition command) {
+    try {
+      return addToBatch(preview, new PendingDefinition(command), _ -> {}, _ -> {});
+    } catch (LogLakeException _) {
+      return false;
+    }
+  }
+
   /** Returns nothing if IF EXISTS or IF NOT EXISTS skips {@code command}. */
   Optional<PendingDefinition> validateDefinition(
       CatalogSnapshot snapshot, List<PendingDefinition> earlier, Command.Definition command) {
@@ -185,6 +194,7 @@ final class DefinitionExecutor {
           }
           topicActions.forEach(optionalIngest.get()::ifPresent);
           caller.cancellationCheck().run();
+          batch.setCancellationCheck(caller.cancellationCheck());
         });
     notices.forEach(caller.noticeConsumer());
     Map<String, Map<Integer, Long>> resumeOffsetsByTable = new LinkedHashMap<>();

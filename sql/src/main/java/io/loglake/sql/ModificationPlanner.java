@@ -83,13 +83,14 @@ final class ModificationPlanner {
           _ ->
               new Outcome(
                   getStatementName(command),
-                  truncate.tableNames().stream()
-                      .map(
-                          name ->
-                              TableWrite.createTruncation(
-                                  getTable(name, Command.WritePrivilege.TRUNCATE)))
-                      .toList());
+                  truncate.tableNames().stream().map(this::createTruncation).toList());
     };
+  }
+
+  private TableWrite createTruncation(String tableName) {
+    TableDefinition table = getTable(tableName, Command.WritePrivilege.TRUNCATE);
+    transaction.recordTruncation(table.tableId());
+    return TableWrite.createTruncation(table);
   }
 
   private Function<PlanRunner, Outcome> planInsert(Command.Insert insert) {
@@ -300,10 +301,12 @@ final class ModificationPlanner {
     DefinitionExecutor.checkAdministrator(environment.getUser(), getStatementName(create));
     BoundQuery query = binder.bindStatement(create.query().tree());
     return runner -> {
+      environment.checkWriteTarget(create.name());
       DefinitionBatch preview = environment.previewDefinitions();
       if (preview.findTable(create.name()).isPresent()
           || ViewDirectory.findView(preview, create.name()).isPresent()) {
         if (create.ifNotExists()) {
+          transaction.recordSkippedTarget(environment.getDefinitionSnapshot(), create.name());
           changes.awaitBackup();
           return new Outcome(getStatementName(create), List.of());
         }

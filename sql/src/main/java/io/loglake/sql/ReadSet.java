@@ -20,6 +20,14 @@ final class ReadSet {
 
   private final Map<Long, ViewDefinition> viewsById = new HashMap<>();
 
+  /** What each name stood for when IF EXISTS or IF NOT EXISTS skipped a statement on it. */
+  private final Map<String, String> skippedTargetsByName = new HashMap<>();
+
+  void addSkippedTarget(CatalogSnapshot snapshot, String name) {
+    skippedTargetsByName.putIfAbsent(
+        name, describeRelation(snapshot.createValidationBatch(), name));
+  }
+
   void addTable(TableDefinition table) {
     tableIds.add(table.tableId());
     tableIdsByName.putIfAbsent(table.name(), table.tableId());
@@ -53,8 +61,23 @@ final class ReadSet {
     }
   }
 
-  /** Throws if a view has changed. {@code batch} must have none of the transaction's DDL. */
-  void checkSameViews(DefinitionBatch batch) {
+  private static String describeRelation(DefinitionBatch batch, String name) {
+    return batch.findTable(name).map(table -> table.tableId() + "/" + table.schema())
+        + "/"
+        + ViewDirectory.findView(batch, name).map(ViewDefinition::viewId);
+  }
+
+  /**
+   * Throws if a view or a skipped statement's target has changed. {@code batch} must have none of
+   * the transaction's DDL.
+   */
+  void checkSameDefinitions(DefinitionBatch batch) {
+    skippedTargetsByName.forEach(
+        (name, description) -> {
+          if (!description.equals(describeRelation(batch, name))) {
+            throw PendingChanges.createConcurrentDdlError(name);
+          }
+        });
     for (ViewDefinition view : viewsById.values()) {
       if (!ViewDirectory.findView(batch, view.name()).equals(Optional.of(view))) {
         throw PendingChanges.createConcurrentDdlError(view.name());

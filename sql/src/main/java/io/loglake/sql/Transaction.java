@@ -10,10 +10,12 @@ import io.loglake.core.vector.ObjectVector;
 import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,6 +43,7 @@ final class Transaction {
   /** Above READ COMMITTED, the oldest snapshot in which a DELETE selected rows of each table. */
   private final Map<Long, Long> deletionSnapshotIdsByTableId = new HashMap<>();
 
+  private final Set<Long> tableIdsReadBeforeTruncation = new HashSet<>();
   private ReadSet reads = new ReadSet();
 
   /** The latest snapshot at the first write. A catalog restore after it prevents the commit. */
@@ -262,6 +265,7 @@ final class Transaction {
       firstSnapshot = null;
       reads = new ReadSet();
       deletionSnapshotIdsByTableId.clear();
+      tableIdsReadBeforeTruncation.clear();
       addEntryBytes(-entryBytes);
       parameters.endTransaction(!isCommitted);
     }
@@ -275,7 +279,7 @@ final class Transaction {
     if (parameters.isInTransaction()) {
       DefinitionExecutor.checkPrivilege(definition, account);
       try (CatalogSnapshot latest = service.getCatalog().openLatestSnapshot()) {
-        addDefinition(findSnapshot().orElse(latest), definition);
+        addDefinition(latest, definition);
       }
     } else {
       service.getDefinitions().executeDefinition(definition, caller);
@@ -283,13 +287,42 @@ final class Transaction {
     return tag;
   }
 
-  private void addDefinition(CatalogSnapshot snapshot, Command.Definition definition) {
+  private void addDefinition(CatalogSnapshot latest, Command.Definition definition) {
+    CatalogSnapshot snapshot = findSnapshot().orElse(latest);
     if (definition instanceof Command.AlterTable alter) {
       reads.checkSameTable(snapshot, alter.tableName());
     } else if (definition instanceof Command.DropTable drop) {
       reads.checkSameTable(snapshot, drop.name());
     }
+    if (firstSnapshot != null
+        && !service.getDefinitions().isApplicable(changes.previewDefinitions(snapshot), definition)
+        && service.getDefinitions().isApplicable(changes.previewDefinitions(latest), definition)) {
+      throw new LogLakeException(
+          ErrorCode.SERIALIZATION_FAILURE,
+          "%s depends on another session's change after the transaction's snapshot; retry the transaction"
+              .formatted(DefinitionExecutor.getCommandTag(definition)));
+    }
+    int entryCount = changes.getEntryCount();
     changes.addDefinition(snapshot, definition);
+    if (changes.getEntryCount() == entryCount) {
+      switch (definition) {
+        case Command.CreateTable create -> recordSkippedTarget(snapshot, create.name());
+        case Command.AlterTable alter -> recordSkippedTarget(snapshot, alter.tableName());
+        case Command.DropTable drop -> recordSkippedTarget(snapshot, drop.name());
+        default -> {}
+      }
+    }
+  }
+
+  /** A statement that IF EXISTS or IF NOT EXISTS skips has read the definition of its target. */
+  void recordSkippedTarget(CatalogSnapshot snapshot, String name) {
+    reads.addSkippedTarget(snapshot, name);
+  }
+
+  void recordTruncation(long tableId) {
+    if (reads.getTableIds().contains(tableId)) {
+      tableIdsReadBeforeTruncation.add(tableId);
+    }
   }
 
   /** Throws unless the statement called {@code tag} may change anything now. */
@@ -434,7 +467,7 @@ final class Transaction {
     batch.requireSnapshot(snapshotId);
     deletionSnapshotIdsByTableId.forEach(batch::requireUnchanged);
     if (parameters.getValue("transaction_isolation").equals("serializable")) {
-      reads.checkSameViews(batch);
+      reads.checkSameDefinitions(batch);
       reads.getTableIds().forEach(tableId -> batch.requireUnchanged(tableId, snapshotId));
     }
     List<Long> existingTableIds =
@@ -444,7 +477,11 @@ final class Transaction {
     builder.accept(batch);
     // A transaction that copies a table and then empties it must not remove rows that it never saw.
     existingTableIds.stream()
-        .filter(tableId -> batch.findTable(tableId).isEmpty() || changes.truncatesTable(tableId))
+        .filter(
+            tableId ->
+                batch.findTable(tableId).isEmpty()
+                    || (tableIdsReadBeforeTruncation.contains(tableId)
+                        && changes.truncatesTable(tableId)))
         .forEach(tableId -> batch.requireNoAppends(tableId, snapshotId));
   }
 

@@ -1,0 +1,10 @@
+# N316: IF EXISTS skipped DDL because of an old snapshot
+
+- **Found by:** an independent model tester, in the fix of LS4.
+- **How it showed:** Above `READ COMMITTED`, `DROP ... IF EXISTS` of an object that another session had just created committed without effect, and so did `CREATE TABLE IF NOT EXISTS` of one that it had just dropped. Without `IF EXISTS`, the error was `42P01`, which says not to retry. A read of a table after its own `TRUNCATE` caused a needless `40001`.
+- **Cause:** The fix of LS4 bound DDL in the transaction's snapshot, and a skipped statement left nothing for the commit to check. The fix of N312 ignored the order of the read and the `TRUNCATE`.
+- **Fix:** DDL that is skipped or invalid in the snapshot, but applies to the latest definitions, fails with `40001`. `SERIALIZABLE` also checks at the commit that the table of a skipped statement is unchanged. Only a read before the `TRUNCATE` counts.
+- **Test:** `TransactionBindingTest.failsIfANameStandsForSomethingElse`, `commitsATruncationIfItReadOnlyItsOwnRows`.
+- **Cost:** Above `READ COMMITTED`, DDL is validated twice or three times.
+
+Two needless but safe `40001` remain: a `TRUNCATE` after reading a system table that describes all tables' rows, and a change to a column that the transaction itself added, beside another session's `ADD COLUMN`.
