@@ -10,7 +10,7 @@ import com.google.common.hash.Hashing;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
-import io.loglake.catalog.backup.RestoredProperties;
+import io.loglake.catalog.RestoreKeys;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -341,7 +341,7 @@ final class ImportHistory {
    * Throws if the state {@code key} had saved records when a restore omitted files of the table.
    */
   private void requireNoOmittedRows(String key) {
-    if (openProperty(RestoredProperties.getOmittedImportKey(key)).read().value()
+    if (openProperty(RestoreKeys.getOmittedImportKey(key)).read().value()
             instanceof ImportState state
         && state.committed().nextIndex() > state.content().startIndex()) {
       throw new LogLakeException(

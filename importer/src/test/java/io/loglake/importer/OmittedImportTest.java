@@ -3,7 +3,7 @@ package io.loglake.importer;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.Catalog;
-import io.loglake.catalog.backup.RestoredProperties;
+import io.loglake.catalog.RestoreKeys;
 import io.loglake.core.type.DataType;
 import io.loglake.writer.TestCluster;
 import java.nio.file.Files;
@@ -33,7 +33,7 @@ class OmittedImportTest {
           .forEach(
               (key, property) ->
                   catalog.compareAndSetProperty(
-                      RestoredProperties.getOmittedImportKey(key), 0, property.value()));
+                      RestoreKeys.getOmittedImportKey(key), 0, property.value()));
 
       assertThatThrownBy(() -> importText(cluster, text))
           .hasMessageContainingAll("ids.csv", "--omit-missing-files", "--import-id");

@@ -1,7 +1,7 @@
 package io.loglake.writer;
 
 import io.loglake.catalog.Catalog;
-import io.loglake.catalog.backup.RestoredProperties;
+import io.loglake.catalog.RestoreKeys;
 import io.loglake.core.config.Settings;
 import io.loglake.ingest.IngestSettings;
 
@@ -17,6 +17,6 @@ final class TrimOwnership {
   static boolean allowsTrimming(Catalog catalog, Settings settings) {
     return !catalog.isRestored()
         || settings.get(IngestSettings.BOOTSTRAP_SERVERS).isEmpty()
-        || catalog.findPropertyValue(RestoredProperties.ORIGINAL_CLUSTER_KEY).isPresent();
+        || catalog.findPropertyValue(RestoreKeys.ORIGINAL_CLUSTER_KEY).isPresent();
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.loglake.catalog.Catalog;
-import io.loglake.catalog.backup.RestoredProperties;
+import io.loglake.catalog.RestoreKeys;
 import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.config.Settings;
 import java.util.Map;
@@ -29,7 +29,7 @@ class TrimOwnershipTest {
 
   @Test
   void allowsAnExternalKafkaAfterARestoreIntoTheOriginalCluster() {
-    original.compareAndSetProperty(RestoredProperties.ORIGINAL_CLUSTER_KEY, 0, "");
+    original.compareAndSetProperty(RestoreKeys.ORIGINAL_CLUSTER_KEY, 0, "");
 
     assertThat(
             TrimOwnership.allowsTrimming(

@@ -3,6 +3,7 @@ package io.loglake.catalog.backup;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Incarnation;
 import io.loglake.catalog.ReplayProgress;
+import io.loglake.catalog.RestoreKeys;
 import io.loglake.catalog.RestoreOptions;
 import io.loglake.catalog.TableOptions;
 import io.loglake.catalog.state.CatalogState;
@@ -12,22 +13,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Derives the properties of a restored catalog from those of its backup. */
-public final class RestoredProperties {
-  /** Exists if every restore in the catalog's history was into the cluster of its backup. */
-  public static final String ORIGINAL_CLUSTER_KEY = "restore/original_cluster";
-
+final class RestoredProperties {
   private final NavigableMap<String, Catalog.Property> properties;
 
   private RestoredProperties(CatalogState.Image backup) {
     properties = new TreeMap<>(backup.properties());
-  }
-
-  /**
-   * Returns the key under which a restore that omitted files of the table keeps a copy of the
-   * import state {@code stateKey}. The rows of that import may have been in those files.
-   */
-  public static String getOmittedImportKey(String stateKey) {
-    return stateKey.replaceFirst("^(ingest/table/\\d+/import[^/_]*)/", "$1_omitted/");
   }
 
   /** {@code state} is the catalog that the restore replaces. */
@@ -39,9 +29,9 @@ public final class RestoredProperties {
     var result = new RestoredProperties(backup);
     boolean wasRestored = backup.baseSnapshot().snapshotId() >= Incarnation.RESTORE_ID_GAP;
     if (options.isClone() || !CatalogBackups.shareNode(backup.nodes(), state.getNodes())) {
-      result.properties.remove(ORIGINAL_CLUSTER_KEY);
+      result.properties.remove(RestoreKeys.ORIGINAL_CLUSTER_KEY);
     } else if (!wasRestored) {
-      result.setValue(ORIGINAL_CLUSTER_KEY, "");
+      result.setValue(RestoreKeys.ORIGINAL_CLUSTER_KEY, "");
     }
     if (options.isClone()) {
       result.replaceKafkaCluster(backup, state);
@@ -75,8 +65,8 @@ public final class RestoredProperties {
       imports.clear();
     } else {
       Map.copyOf(imports).keySet().stream()
-          .filter(key -> !getOmittedImportKey(key).equals(key))
-          .forEach(key -> properties.put(getOmittedImportKey(key), imports.get(key)));
+          .filter(key -> !RestoreKeys.getOmittedImportKey(key).equals(key))
+          .forEach(key -> properties.put(RestoreKeys.getOmittedImportKey(key), imports.get(key)));
     }
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.ReplayProgress;
+import io.loglake.catalog.RestoreKeys;
 import io.loglake.catalog.RestoreOptions;
 import io.loglake.catalog.TestCluster;
 import io.loglake.catalog.TestTables;
@@ -78,7 +79,7 @@ class RestoreWindowTest {
 
     other.changeDefinitions(batch -> batch.setProperty("user/ada", null));
     other.restoreBackup(null);
-    assertThat(other.findPropertyValue(RestoredProperties.ORIGINAL_CLUSTER_KEY)).isEmpty();
+    assertThat(other.findPropertyValue(RestoreKeys.ORIGINAL_CLUSTER_KEY)).isEmpty();
   }
 
   @Test
@@ -110,7 +111,7 @@ class RestoreWindowTest {
 
     emptyCatalog();
     client.restoreBackup(null);
-    assertThat(client.findPropertyValue(RestoredProperties.ORIGINAL_CLUSTER_KEY).isEmpty())
+    assertThat(client.findPropertyValue(RestoreKeys.ORIGINAL_CLUSTER_KEY).isEmpty())
         .isEqualTo(isClone);
   }
 
