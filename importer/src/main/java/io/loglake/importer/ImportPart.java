@@ -12,12 +12,14 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
 import io.loglake.format.RowInsertion;
+import io.loglake.ingest.TableProperties;
 import io.loglake.ingest.VersionedProperty;
 import io.loglake.ingest.json.RecordConverter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -150,15 +152,16 @@ final class ImportPart implements AutoCloseable {
               .isEmpty()) {
             throw new ConcurrentModificationException("The table was altered or dropped");
           }
+          Map<String, String> states = new HashMap<>();
           for (StateChange change : stateChanges) {
-            if (!batch
-                .findProperty(change.key())
+            if (!Optional.ofNullable(states.put(change.key(), change.value()))
+                .or(() -> batch.findProperty(change.key()))
                 .equals(Optional.ofNullable(change.expectedValue()))) {
               throw new ConcurrentModificationException(
                   "Another import of the same file has committed");
             }
-            batch.setProperty(change.key(), change.value());
           }
+          TableProperties.IMPORT_LIMIT.setProperties(batch, states);
           if (hasRecords) {
             batch.changeFiles(
                 new Catalog.FileChange(

@@ -3,12 +3,18 @@ package io.loglake.ingest;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.PropertyLimit;
 import java.util.Map;
 import java.util.UUID;
 
 /** The catalog properties that ingest keeps for each table. */
 public final class TableProperties {
   private static final String KEY_PREFIX = "ingest/table/";
+
+  /** Of these properties, only the states of imported files grow without bound. */
+  public static final PropertyLimit IMPORT_LIMIT =
+      new PropertyLimit(
+          KEY_PREFIX, "records of imported files, which TRUNCATE and DROP TABLE delete", 128 << 20);
 
   private TableProperties() {}
 

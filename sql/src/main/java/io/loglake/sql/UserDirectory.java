@@ -6,6 +6,7 @@ import com.google.common.cache.LoadingCache;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.PropertyLimit;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.security.ScramVerifier;
@@ -28,6 +29,8 @@ final class UserDirectory {
   static final String ADMIN_NAME = "admin";
   private static final UserAccount ADMIN =
       new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0, 0, 0, 0, null, Set.of());
+  private static final PropertyLimit LIMIT =
+      new PropertyLimit(UserAccount.KEY_PREFIX, "users and grants", 32 << 20);
   private static final int MAX_PASSWORD_LENGTH = 1024;
 
   private static final Pattern MD5_HASH = Pattern.compile("md5[0-9a-f]{32}");
@@ -148,6 +151,7 @@ final class UserDirectory {
     updateAccount(
         batch,
         command.name(),
+        command.isNew(),
         current -> {
           validateCommand(command, current != null);
           String verifier = command.password() == null ? null : createVerifier(command.password());
@@ -195,7 +199,10 @@ final class UserDirectory {
         UserAccount account =
             findStoredAccount(batch, name).orElseThrow(() -> createUndefinedUserError(name));
         updateAccount(
-            batch, name, _ -> Grants.applyCommand(account, command, schema, noticeConsumer));
+            batch,
+            name,
+            command.isGrant(),
+            _ -> Grants.applyCommand(account, command, schema, noticeConsumer));
       }
     }
   }
@@ -204,6 +211,7 @@ final class UserDirectory {
     updateAccount(
         batch,
         command.name(),
+        false,
         current -> {
           validateCommand(command, current != null);
           return null;
@@ -242,13 +250,17 @@ final class UserDirectory {
     return batch.findProperty(UserAccount.KEY_PREFIX + name).map(UserAccount::decode);
   }
 
+  /** {@code checksLimit} must be false for a change that may take a privilege away. */
   private static void updateAccount(
       DefinitionBatch batch,
       String name,
+      boolean checksLimit,
       Function<@Nullable UserAccount, @Nullable UserAccount> update) {
     UserAccount current = findStoredAccount(batch, name).orElse(null);
     UserAccount updated = update.apply(current);
-    if (current != null || updated != null) {
+    if (checksLimit && updated != null) {
+      LIMIT.setProperties(batch, Map.of(UserAccount.KEY_PREFIX + name, updated.encode()));
+    } else if (current != null || updated != null) {
       batch.setProperty(UserAccount.KEY_PREFIX + name, updated == null ? null : updated.encode());
     }
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.MapMaker;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.PropertyLimit;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -18,6 +19,8 @@ import java.util.function.Function;
 final class ViewDirectory {
   private static final String KEY_PREFIX = "view/";
   private static final String LAST_ID_KEY = "last-view-id";
+  private static final PropertyLimit LIMIT =
+      new PropertyLimit(KEY_PREFIX, "view definitions", 32 << 20);
 
   /** Keyed by identity: an entry lasts until the catalog replaces its property. */
   private static final Map<String, ViewDefinition> DECODED_VIEWS =
@@ -50,8 +53,9 @@ final class ViewDirectory {
   }
 
   static void putView(DefinitionBatch batch, ViewDefinition view) {
-    batch.setProperty(
-        KEY_PREFIX + view.name(), new String(Json.encode(view), StandardCharsets.UTF_8));
+    LIMIT.setProperties(
+        batch,
+        Map.of(KEY_PREFIX + view.name(), new String(Json.encode(view), StandardCharsets.UTF_8)));
   }
 
   static void deleteView(DefinitionBatch batch, ViewDefinition view) {
