@@ -3,11 +3,13 @@ package io.loglake.iceberg;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.xml.XmlEscapers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.core.ByteBudget;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ByteRange;
@@ -50,6 +52,9 @@ public final class S3ReadHandler implements HttpHandler {
   private static final int MAX_DOWNLOAD_COUNT = 128;
   private static final long MANIFEST_CACHE_BYTES = 128 << 20;
   private static final long FOOTER_CACHE_BYTES = 8 << 20;
+  private static final int MAX_SENDING_METADATA_BYTES = 128 << 20;
+  private static final int MAX_LISTING_COUNT = 2;
+  private static final Duration LISTING_QUEUE_TIMEOUT = Duration.ofSeconds(30);
   private final Catalog catalog;
   private final ObjectStore store;
   private final S3Credentials credentials;
@@ -64,6 +69,12 @@ public final class S3ReadHandler implements HttpHandler {
   /** Bounds the memory of responses, which hold one piece each. */
   private final Semaphore downloadSlots = new Semaphore(MAX_DOWNLOAD_COUNT);
 
+  /** Bounds the requests that hold a list of all files or snapshots of a table. */
+  private final Semaphore listingSlots = new Semaphore(MAX_LISTING_COUNT, true);
+
+  /** Bounds the metadata files of running downloads, which the cache may have evicted. */
+  private final ByteBudget sendingMetadata;
+
   private record FileKey(
       String path, long sizeBytes, Set<Integer> zonedFieldIds, Set<Integer> omittedFieldIds) {}
 
@@ -71,6 +82,12 @@ public final class S3ReadHandler implements HttpHandler {
       long tableId, long minSnapshotId, long snapshotId, boolean isTableMetadata) {}
 
   public S3ReadHandler(Catalog catalog, ObjectStore store, S3Credentials credentials) {
+    this(catalog, store, credentials, MAX_SENDING_METADATA_BYTES);
+  }
+
+  S3ReadHandler(
+      Catalog catalog, ObjectStore store, S3Credentials credentials, int maxSendingMetadataBytes) {
+    sendingMetadata = new ByteBudget(maxSendingMetadataBytes);
     this.catalog = catalog;
     this.store = store;
     this.credentials = credentials;
@@ -85,6 +102,7 @@ public final class S3ReadHandler implements HttpHandler {
   }
 
   private Map<String, MetadataFile> createMetadataFiles(SnapshotKey key) throws IOException {
+    acquireListingSlot();
     try (CatalogSnapshot snapshot = catalog.openSnapshot(key.snapshotId)) {
       TableSnapshot table =
           snapshot.findTable(key.tableId).orElseThrow(S3ReadHandler::createNoSuchKey);
@@ -107,6 +125,25 @@ public final class S3ReadHandler implements HttpHandler {
           TableMetadataJson.FILE_NAME,
           MetadataFile.compressJson(
               TableMetadataJson.createMetadata(table.getDefinition(), history)));
+    } finally {
+      listingSlots.release();
+    }
+  }
+
+  private void acquireListingSlot() {
+    if (!Uninterruptibles.tryAcquireUninterruptibly(listingSlots, LISTING_QUEUE_TIMEOUT)) {
+      throw new HttpFailure(
+          503, "SlowDown", "Too many requests for metadata: maxListingCount=" + MAX_LISTING_COUNT);
+    }
+  }
+
+  private boolean containsFile(TableSnapshot table, String path) {
+    acquireListingSlot();
+    try {
+      return table.findFiles(BucketRange.ALL, TimeRange.ALL).stream()
+          .anyMatch(file -> file.path().equals(path));
+    } finally {
+      listingSlots.release();
     }
   }
 
@@ -181,7 +218,17 @@ public final class S3ReadHandler implements HttpHandler {
     if (content == null) {
       throw createNoSuchKey();
     }
-    sendRange(exchange, content.sizeBytes(), content.reader());
+    if (!sendingMetadata.tryReserve(content.heapBytes())) {
+      throw new HttpFailure(
+          503,
+          "SlowDown",
+          "Too many downloads of large metadata: sizeBytes=" + content.sizeBytes());
+    }
+    try {
+      sendRange(exchange, content.sizeBytes(), content.reader());
+    } finally {
+      sendingMetadata.release(content.heapBytes());
+    }
   }
 
   /**
@@ -194,8 +241,7 @@ public final class S3ReadHandler implements HttpHandler {
         && !MessageDigest.isEqual(
             credentials.signFilePath(path, minSnapshotId).getBytes(StandardCharsets.UTF_8),
             Objects.requireNonNullElse(signature, "").getBytes(StandardCharsets.UTF_8))
-        && latest.findFiles(BucketRange.ALL, TimeRange.ALL).stream()
-            .noneMatch(file -> file.path().equals(path))) {
+        && !containsFile(latest, path)) {
       throw new HttpFailure(
           403,
           "AccessDenied",

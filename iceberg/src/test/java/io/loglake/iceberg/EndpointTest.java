@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Streams;
 import com.google.common.io.Resources;
 import com.google.common.primitives.Bytes;
+import com.google.common.reflect.Reflection;
 import com.sun.net.httpserver.Filter;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;
@@ -47,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.BaseTable;
@@ -368,6 +371,90 @@ class EndpointTest {
       assertThat(MetadataFile.compressJson(Json.MAPPER.readTree(file)).heapBytes())
           .isLessThan(file.length / 10);
       assertThat(maxRestWriteBytes.get()).isBetween(1L, 64L << 10);
+    }
+  }
+
+  /** Replaces the server by one that runs requests concurrently. */
+  private String startConcurrentServer(HttpHandler handler) throws IOException {
+    startServer(Duration.ZERO);
+    stopServer();
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setExecutor(Thread::startVirtualThread);
+    server
+        .createContext(S3ReadHandler.PATH_PREFIX, handler)
+        .getFilters()
+        .add(Filter.afterHandler("Closes the exchange", HttpExchange::close));
+    server.start();
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private String getLatestManifestKey() {
+    return "%d/snapshots/%d/%s"
+        .formatted(tableId, getLatestSnapshotId(), IcebergMetadata.MANIFEST_NAME);
+  }
+
+  @Test
+  void buildsFewManifestsAtOnce() throws IOException {
+    AtomicLong runningCount = new AtomicLong();
+    AtomicLong maxRunningCount = new AtomicLong();
+    Catalog slowCatalog =
+        Reflection.newProxy(
+            Catalog.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("openSnapshot")) {
+                maxRunningCount.accumulateAndGet(runningCount.incrementAndGet(), Math::max);
+                Thread.sleep(300);
+                runningCount.decrementAndGet();
+              }
+              return method.invoke(catalog, arguments);
+            });
+    String url =
+        startConcurrentServer(
+            new S3ReadHandler(slowCatalog, store, createCredentials(Duration.ZERO)));
+    List<String> keys = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      createTable("other_" + index);
+      keys.add(getLatestManifestKey());
+    }
+
+    try (S3ObjectStore client = createClient(url, Duration.ZERO)) {
+      assertThat(keys.stream().map(client::readObject).toList())
+          .allSatisfy(manifest -> assertThat(await(manifest)).isNotEmpty());
+    }
+
+    assertThat(maxRunningCount.get()).isBetween(1L, 2L);
+  }
+
+  @Test
+  void throttlesMetadataDownloadsWhileStalledOnesFillTheBudget() throws IOException {
+    var handler = new S3ReadHandler(catalog, store, createCredentials(Duration.ZERO), 1);
+    var firstWrite = new CompletableFuture<Boolean>();
+    var secondStatus = new CompletableFuture<Integer>();
+    String url =
+        startConcurrentServer(
+            exchange -> {
+              exchange.setStreams(
+                  null,
+                  new FilterOutputStream(exchange.getResponseBody()) {
+                    @Override
+                    public void write(byte[] bytes, int offset, int length) throws IOException {
+                      if (firstWrite.complete(true)) {
+                        secondStatus.join();
+                      }
+                      out.write(bytes, offset, length);
+                    }
+                  });
+              handler.handle(exchange);
+              secondStatus.complete(exchange.getResponseCode());
+            });
+
+    try (S3ObjectStore client = createClient(url, Duration.ZERO)) {
+      var first = client.readObject(getLatestManifestKey());
+      await(firstWrite);
+      var second = client.readObject(getLatestManifestKey());
+
+      assertThat(await(secondStatus)).isEqualTo(503);
+      assertThat(await(second)).isEqualTo(await(first));
     }
   }
 

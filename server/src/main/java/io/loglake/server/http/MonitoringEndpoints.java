@@ -1,7 +1,5 @@
 package io.loglake.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.rpc.RpcOptions;
@@ -59,6 +57,7 @@ public final class MonitoringEndpoints {
                   ? "ready"
                   : "not ready" + waitReason.get().map(reason -> ": " + reason).orElse(""));
         });
+    MetricsSender metrics = new MetricsSender(registry);
     boolean isLoopback = listener.getAddress().getAddress().isLoopbackAddress();
     listener.addHandler(
         "/metrics",
@@ -69,11 +68,7 @@ public final class MonitoringEndpoints {
                 ErrorCode.INSUFFICIENT_PRIVILEGE,
                 "Metrics describe all tables, so they need the role read_only or admin");
           }
-          HttpResponses.sendBytes(
-              exchange,
-              200,
-              "text/plain; version=0.0.4; charset=utf-8",
-              registry.scrape().getBytes(UTF_8));
+          metrics.sendMetrics(exchange);
         });
   }
 }
