@@ -11,7 +11,7 @@ files (128 Mi). A change that would grow past its limit fails with `54000`. The 
 The check reads the key prefix in the batch, so a concurrent change builds the batch again. A catalog above a limit opens, and can shrink.
 `ALTER USER` and `REVOKE` are never refused.
 
-**Test.** `DefinitionLimitTest`.
+**Test.** `DefinitionLimitTest` and `FileImporterTest.refusesAFileWhileTheCatalogHasNoRoomForItsState`.
 
 **Cost.** The refusals. Each growing change reads all properties of its kind.
 

@@ -79,6 +79,32 @@ class FileImporterTest {
     cluster.assertIds(tableName, LongStream.of(0, 0, 1, 1, 2, 2));
   }
 
+  @Test
+  void refusesAFileWhileTheCatalogHasNoRoomForItsState() throws Exception {
+    String prefix =
+        TableProperties.getKeyPrefix(
+                cluster.catalog.createValidationBatch().getTable(tableName).tableId())
+            + "padding/";
+    String padding = "x".repeat(1 << 20);
+    try {
+      for (int index = 0; index < 128; index++) {
+        cluster.catalog.compareAndSetProperty(prefix + index, 0, padding);
+      }
+      assertThatThrownBy(() -> importFile(cluster.catalog))
+          .hasMessageContaining("no room for more records of imported files");
+    } finally {
+      cluster
+          .catalog
+          .getProperties(prefix)
+          .forEach(
+              (key, property) ->
+                  cluster.catalog.compareAndSetProperty(key, property.version(), null));
+    }
+
+    assertThat(importFile(cluster.catalog)).isEqualTo(new Result(3, 0, 0));
+    cluster.assertIds(tableName, LongStream.range(0, 3));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void resumesAfterAFailureAroundEachCatalogWrite(int eventNumber) throws Exception {
