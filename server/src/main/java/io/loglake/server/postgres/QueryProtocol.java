@@ -163,10 +163,8 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     isIdle = false;
     isSkippingUntilSync = false;
     positionOffset = 0;
-    boolean wasInTransaction = session.isInTransaction();
     try {
       request.run();
-      mayHaveUnreportedCommit |= wasInTransaction && !session.isInTransaction();
     } catch (RuntimeException failure) {
       portals.recordFailure();
       session.recordFailure();
@@ -265,6 +263,10 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
         }
         portals.executePortal(portal, writer, 0);
       }
+      // A commit can outlast the cancel request. A sole statement has committed by itself.
+      if (isAbandoned && statements.size() > 1) {
+        throw new LogLakeException(ErrorCode.QUERY_CANCELED, "The connection is closing");
+      }
     }
     session.commitBatch();
   }
@@ -304,6 +306,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
 
   @Override
   public void endTransaction(boolean isCommitted) {
+    mayHaveUnreportedCommit |= isCommitted;
     portals.endTransaction(isCommitted);
   }
 

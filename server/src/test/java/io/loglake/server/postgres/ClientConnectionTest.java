@@ -31,6 +31,7 @@ class ClientConnectionTest {
   private final FakeSession.Probe probe = new FakeSession.Probe();
   private final MemoryPool memory = new MemoryPool(64 << 20, 64 << 20);
   private final ClientConnection connection;
+  private SqlSession.ProtocolObjects protocolObjects;
   private Consumer<LogLakeException> terminationHandler = _ -> {};
 
   /** Its writes never complete, so it stays open after a fatal error. */
@@ -88,6 +89,7 @@ class ClientConnectionTest {
     sendMessage('B', "\0".repeat(8));
     sendMessage('E', "\0".repeat(5));
     runTasks();
+    protocolObjects.endTransaction(true);
 
     terminateSession();
     sendMessage('S', "");
@@ -97,8 +99,25 @@ class ClientConnectionTest {
   }
 
   @Test
+  void runsNoFurtherStatementOfATerminatedRequest() {
+    hooksByMethodName.put(
+        "prepareStatement",
+        () -> {
+          hooksByMethodName.clear();
+          terminateSession();
+          protocolObjects.endTransaction(true);
+        });
+
+    sendMessage('Q', "COMMIT; series 1\0");
+    runTasks();
+
+    assertThat(probe.producedRowCount()).hasValue(0);
+    assertThat(output).contains("C58030");
+  }
+
+  @Test
   void reportsTerminationAfterAnAcknowledgedCommit() {
-    sendMessage('Q', "BEGIN\0");
+    hooksByMethodName.put("commitBatch", () -> protocolObjects.endTransaction(true));
     sendMessage('Q', "COMMIT\0");
     runTasks();
 
@@ -116,6 +135,9 @@ class ClientConnectionTest {
         (_, method, arguments) -> {
           if (method.getName().equals("setTerminationHandler")) {
             terminationHandler = (Consumer<LogLakeException>) arguments[0];
+          }
+          if (method.getName().equals("setProtocolObjects")) {
+            protocolObjects = (SqlSession.ProtocolObjects) arguments[0];
           }
           hooksByMethodName.getOrDefault(method.getName(), () -> {}).run();
           return method.invoke(session, arguments);
