@@ -13,10 +13,17 @@ fetcher searches for the batch before it. One that is newer than all that were r
 Comparing with the last batch's timestamp needs no stored state, but would stop intact topics whose producers' times interleave. The first
 version added only the last batch of each response to the fetcher's span; the unit test found that.
 
-**Test.** `BatchFetcherTest.checksTheEarlierBatchesIfLogCompactionRemovedTheLastOne`.
+**Test.** `ReadSpanTest.checksTheEarlierBatchesIfLogCompactionRemovedTheLastOne`.
 
 **Cost.** A position grows by about 70 bytes of JSON. The new field is absent from old positions, which are checked as before until they
 advance. A stripe's span starts with the stripe.
 
 **Remainder.** If retention removed the last batch, no earlier one is left, so the log equals an intact one. So does a log whose new records
-have no later timestamp than the lost ones, or whose new records below the position were all compacted. These are cases of N35.
+have no later timestamp than the lost ones, or whose new records below the position were all compacted. One record from the future has
+the same effect until the span starts again. These are cases of N35.
+
+**Retest** (independent model tester). The rollback stopped the partition, and the resume lost nothing. Three brokers under restarts and 3.3
+million striped records had no stop. But a clean leader change stopped an intact topic if the new leader's cleaner was a pass behind: the span
+came from batches whose newest records the first replica had removed. A span now starts again after a gap or a rewritten batch. That also
+ends an older false stop, at a replica that had not compacted the last batch at all. Tests: `acceptsAReplicaThatIsLessCompacted`,
+`acceptsANewerBatchInAGapOfTheReplicaThatWasRead`.

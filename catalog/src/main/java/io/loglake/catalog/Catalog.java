@@ -222,6 +222,8 @@ public interface Catalog extends Membership {
    *
    * @param table the definition with which the transaction wrote its new rows
    * @param operation INSERT, DELETE or TRUNCATE
+   * @param minInsertedMillis the lowest time of the new rows, if a DELETE adds any beside the files
+   *     that it rewrites
    */
   record FileChange(
       TableDefinition table,
@@ -229,7 +231,25 @@ public interface Catalog extends Membership {
       List<DataFile> removedFiles,
       List<DataFile> addedFiles,
       List<DataFile> removedRejectedFiles,
-      List<DataFile> addedRejectedFiles) {}
+      List<DataFile> addedRejectedFiles,
+      @Nullable Long minInsertedMillis) {
+    public FileChange(
+        TableDefinition table,
+        TableChange.Operation operation,
+        List<DataFile> removedFiles,
+        List<DataFile> addedFiles,
+        List<DataFile> removedRejectedFiles,
+        List<DataFile> addedRejectedFiles) {
+      this(
+          table,
+          operation,
+          removedFiles,
+          addedFiles,
+          removedRejectedFiles,
+          addedRejectedFiles,
+          null);
+    }
+  }
 
   /** A replicated value, such as a user, a partition assignment or a shard layout. */
   record Property(long version, String value) {}

@@ -76,7 +76,13 @@ public final class RowWriter {
                   Stream.concat(deletion.listAddedFiles().stream(), insertedFiles.stream())
                       .toList(),
                   rejectedDeletion.listRemovedFiles(),
-                  rejectedDeletion.listAddedFiles()));
+                  rejectedDeletion.listAddedFiles(),
+                  operation == Operation.DELETE
+                      ? insertedFiles.stream()
+                          .map(file -> file.times().minMillis())
+                          .min(Long::compare)
+                          .orElse(null)
+                      : null));
     }
   }
 

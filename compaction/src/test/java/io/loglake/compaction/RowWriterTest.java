@@ -4,19 +4,25 @@ import static io.loglake.compaction.CompactionHarness.NOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.RowIds;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableWrite;
+import io.loglake.core.table.TimeRange;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.Vectors;
+import io.loglake.format.InsertedFileStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -62,6 +69,57 @@ class RowWriterTest {
         .hasSameSizeAs(files)
         .filteredOn(file -> !files.contains(file))
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delaysRetentionOnlyForRowsThatADeletionInserts(boolean insertsRow) {
+    TableDefinition table =
+        harness.catalog.createTable(
+            "arrivals",
+            List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, true)),
+            Map.of());
+    long startMillis = harness.wallMillis.get();
+    List<Column> columns = table.schema().columns();
+    LongFunction<Batch> rowFactory =
+        id ->
+            Vectors.createBatch(
+                columns.stream().map(Column::type).toList(),
+                List.of(List.of(id, -1L, id, startMillis)));
+    deleteRows(
+        TableWrite.createInsertion(
+            table, List.of(rowFactory.apply(1), rowFactory.apply(2)), List.of()),
+        NO_ACTION);
+    List<Batch> rowIds = new ArrayList<>();
+    try (CatalogSnapshot snapshot = harness.catalog.openLatestSnapshot()) {
+      new InsertedFileStream(
+              harness.store,
+              snapshot.getTable("arrivals").findFiles(BucketRange.ALL, TimeRange.ALL),
+              columns)
+          .forEachBatch(
+              rows ->
+                  rowIds.add(
+                      RowIds.computeIds(table.schema(), columns, rows.gather(new int[1], 1))));
+    }
+    long commitMillis = harness.wallMillis.addAndGet(10 * MINUTE.toMillis());
+
+    deleteRows(
+        new TableWrite(
+            table,
+            false,
+            insertsRow ? List.of(rowFactory.apply(3)) : List.of(),
+            List.of(),
+            rowIds,
+            Set.of(getLatestSnapshotId())),
+        NO_ACTION);
+
+    try (CatalogSnapshot snapshot = harness.catalog.openLatestSnapshot()) {
+      assertThat(
+              snapshot
+                  .getTable("arrivals")
+                  .computeArrivalDelayMillis(commitMillis, MINUTE.toMillis()))
+          .isEqualTo(insertsRow ? 9 * MINUTE.toMillis() : 0);
+    }
   }
 
   @Test

@@ -48,13 +48,16 @@ final class DecimalColumns {
 
   /**
    * Returns the literals to which {@code binder} reduced approximate expressions and subqueries.
+   * Omits those with few decimal places, such as the 0 of {@code coalesce(avg(x), 0)}, because an
+   * equal literal elsewhere may be exact.
    */
   static Set<Expression> findApproximateConstants(Binder binder) {
     Set<Expression> constants = new HashSet<>();
     for (NumericSource source : binder.getNumericSources()) {
       if (isApproximate(source.query(), 0, constants)
           && source.simplifyValue() instanceof Expression.Literal literal
-          && literal.value() != null) {
+          && literal.value() instanceof BigDecimal number
+          && number.scale() > DataType.MAX_DECIMAL_PRECISION / 2) {
         constants.add(literal);
       }
     }

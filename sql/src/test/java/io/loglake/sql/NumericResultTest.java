@@ -40,6 +40,7 @@ final class NumericResultTest {
       value = {
         "1 / 3.0; DOUBLE PRECISION",
         "10 / 4.0; DOUBLE PRECISION",
+        "coalesce(sum(amount), 0) FROM events WHERE amount > (SELECT coalesce(avg(amount), 0) FROM events WHERE amount < 0); DECIMAL(18, 2)",
         "100 * (1 / 3.0); DOUBLE PRECISION",
         "CASE WHEN true THEN sqrt(2.0) END; DOUBLE PRECISION",
         "sum(campaign_id * (1 / 3.0)) FROM events; DOUBLE PRECISION",

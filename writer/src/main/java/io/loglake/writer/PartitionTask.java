@@ -154,16 +154,15 @@ final class PartitionTask {
         firstEventsByProducerId.putIfAbsent(event.producerId(), event);
       }
     }
-    SourcePosition.Fingerprint fingerprint = batch.createFingerprint();
     position =
         new SourcePosition(
             position.topicId(),
             nextOffset,
             isInBatch ? header.partitionLeaderEpoch() : -1,
-            fingerprint,
+            batch.createFingerprint(),
             transactions,
             null,
-            SourcePosition.ReadSpan.addBatch(position.readSpan(), fingerprint));
+            batch.extendSpan(position.readSpan(), position.nextOffset()));
   }
 
   /** Returns the range that is not yet in a segment, and starts the next one. */

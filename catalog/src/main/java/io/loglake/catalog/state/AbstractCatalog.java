@@ -213,7 +213,8 @@ public abstract class AbstractCatalog implements Catalog {
         locateFiles(tableId, change.removedFiles()),
         change.addedRejectedFiles(),
         change.removedRejectedFiles(),
-        Map.of());
+        Map.of(),
+        change.minInsertedMillis());
   }
 
   @Override

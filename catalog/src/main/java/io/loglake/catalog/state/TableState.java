@@ -146,7 +146,13 @@ public final class TableState implements TableSnapshot {
   /** Applies {@code update}, which is a part of {@code commit}. */
   TableState applyCommit(Delta.Commit commit, TableUpdate update) {
     if (update.operation().rewritesFiles()) {
-      return applyUpdate(commit.snapshotId(), update);
+      return applyUpdate(
+          commit.snapshotId(),
+          update,
+          definition.schema().usesArrivalTime()
+                  && update.minInsertedMillis() instanceof Long minArrivalMillis
+              ? arrivalDelays.recordCommit(commit, minArrivalMillis)
+              : arrivalDelays);
     }
     OptionalLong minArrivalMillis =
         Stream.concat(

@@ -1,5 +1,6 @@
 package io.loglake.catalog.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definition the new definition, with CREATE and ALTER
  * @param positions the source positions that advance; with ALTER and no definition, all positions
+ * @param minInsertedMillis see {@link io.loglake.catalog.Catalog.FileChange}
  */
 public record TableUpdate(
     long tableId,
@@ -26,7 +28,29 @@ public record TableUpdate(
     List<RemovedFile> removedFiles,
     List<DataFile> addedRejectedFiles,
     List<DataFile> removedRejectedFiles,
-    Map<Integer, SourcePosition> positions) {
+    Map<Integer, SourcePosition> positions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long minInsertedMillis) {
+  public TableUpdate(
+      long tableId,
+      Operation operation,
+      @Nullable TableDefinition definition,
+      List<DataFile> addedFiles,
+      List<RemovedFile> removedFiles,
+      List<DataFile> addedRejectedFiles,
+      List<DataFile> removedRejectedFiles,
+      Map<Integer, SourcePosition> positions) {
+    this(
+        tableId,
+        operation,
+        definition,
+        addedFiles,
+        removedFiles,
+        addedRejectedFiles,
+        removedRejectedFiles,
+        positions,
+        null);
+  }
+
   /** A file to remove, and its manifest entry if it is settled. */
   public record RemovedFile(DataFile file, @Nullable String manifestPath, int manifestIndex) {}
 

@@ -27,18 +27,12 @@ public record SourcePosition(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lostTimestampMillis,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ReadSpan readSpan) {
   /**
-   * No batch that was read from {@code firstOffset} up to the position has a timestamp above {@code
-   * maxTimestampMillis}. A log with such a batch is another one, even if log compaction has removed
-   * the batch of the fingerprint.
+   * The log was read whole from {@code firstOffset} up to the position, and had no timestamp above
+   * {@code maxTimestampMillis} there. A log with one is another log, even if log compaction has
+   * removed the batch of the fingerprint. A span that starts at the end of that batch states that
+   * log compaction had rewritten it.
    */
-  public record ReadSpan(long firstOffset, long maxTimestampMillis) {
-    public static ReadSpan addBatch(@Nullable ReadSpan span, Fingerprint batch) {
-      return span == null
-          ? new ReadSpan(batch.baseOffset(), batch.timestampMillis())
-          : new ReadSpan(
-              span.firstOffset, Math.max(span.maxTimestampMillis, batch.timestampMillis()));
-    }
-  }
+  public record ReadSpan(long firstOffset, long maxTimestampMillis) {}
 
   /**
    * The offset range, CRC and highest timestamp of the batch that holds {@code nextOffset - 1}, or

@@ -107,6 +107,13 @@ final class Cursor {
         && header.isValid();
   }
 
+  /** Returns whether log compaction had rewritten the last batch before it was read. */
+  boolean hasRewrittenFingerprint() {
+    return readSpan != null
+        && fingerprint != null
+        && readSpan.firstOffset() >= fingerprint.endOffset();
+  }
+
   void markLogVerified(Node node) {
     verifiedLogsByNodeId.put(node.id(), new LogVersion(requestConnectionKey, requestEpoch));
   }
@@ -148,12 +155,12 @@ final class Cursor {
 
   void advancePastBatches(List<FetchResult.SourceBatch> batches) {
     for (FetchResult.SourceBatch read : batches) {
-      readSpan = SourcePosition.ReadSpan.addBatch(readSpan, read.createFingerprint());
+      readSpan = read.extendSpan(readSpan, offset);
+      offset = read.header().nextOffset();
     }
     FetchResult.SourceBatch batch = batches.getLast();
     recordSuccess();
     confirmation.replacePredecessor(batch.header());
-    offset = batch.header().nextOffset();
     lastEpoch = batch.header().partitionLeaderEpoch();
     fingerprint = batch.createFingerprint();
     isAtBatchStart = true;

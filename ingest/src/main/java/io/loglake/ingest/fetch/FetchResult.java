@@ -1,6 +1,7 @@
 package io.loglake.ingest.fetch;
 
 import io.loglake.core.table.SourcePosition.Fingerprint;
+import io.loglake.core.table.SourcePosition.ReadSpan;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -60,6 +61,20 @@ public sealed interface FetchResult {
 
     public boolean lacksMarker() {
       return nextTransactionOffset != null;
+    }
+
+    /**
+     * Returns {@code span}, which ends at {@code spanEndOffset}, with this batch. It starts again
+     * after records that log compaction removed, because another replica may still have them.
+     */
+    public ReadSpan extendSpan(@Nullable ReadSpan span, long spanEndOffset) {
+      if (HeaderConfirmation.isRewritten(header)) {
+        return new ReadSpan(header.nextOffset(), RecordBatch.NO_TIMESTAMP);
+      }
+      return span == null || header.baseOffset() > spanEndOffset
+          ? new ReadSpan(header.baseOffset(), header.maxTimestamp())
+          : new ReadSpan(
+              span.firstOffset(), Math.max(span.maxTimestampMillis(), header.maxTimestamp()));
     }
 
     public Fingerprint createFingerprint() {

@@ -9,7 +9,9 @@ enum FingerprintCheck {
   /** The replica has the batch. */
   PASSED,
 
-  /** The replica lacks the batch, as it does if log compaction removed or rewrote it. */
+  /**
+   * The replica lacks the batch, as it does if log compaction removed or rewrote it on any replica.
+   */
   REMOVED,
 
   /** The replica has other records at those offsets. */
@@ -19,7 +21,10 @@ enum FingerprintCheck {
   CORRUPT;
 
   static FingerprintCheck compareHeaders(
-      Fingerprint expected, List<RecordBatch> headers, boolean allowsGaps) {
+      Fingerprint expected,
+      boolean isExpectedRewritten,
+      List<RecordBatch> headers,
+      boolean allowsGaps) {
     for (int index = 0; index < headers.size(); index++) {
       RecordBatch header = headers.get(index);
       if (hasSameOffsets(expected, header) && header.checksum() == expected.checksum()) {
@@ -35,7 +40,7 @@ enum FingerprintCheck {
     RecordBatch first = headers.getFirst();
     if (first.baseOffset() >= expected.endOffset()
         || (hasSameOffsets(expected, first)
-            && (!first.isValid() || HeaderConfirmation.isRewritten(first)))
+            && (!first.isValid() || isExpectedRewritten || HeaderConfirmation.isRewritten(first)))
         // Log compaction does not preserve the offset range in message formats 0 and 1.
         || (allowsGaps && first.magic() < RecordBatch.MAGIC_VALUE_V2)) {
       return REMOVED;

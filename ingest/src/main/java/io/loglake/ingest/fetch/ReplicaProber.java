@@ -176,7 +176,8 @@ final class ReplicaProber {
     } else if (FetchResponse.recordsSize(data) == 0) {
       cursor.isLastBatchMissing = true;
     } else {
-      switch (FingerprintCheck.compareHeaders(probe.fingerprint(), headers, allowsGaps)) {
+      switch (FingerprintCheck.compareHeaders(
+          probe.fingerprint(), cursor.hasRewrittenFingerprint(), headers, allowsGaps)) {
         case PASSED -> acceptLastBatch(cursor, node, probe);
         case REMOVED -> {
           // Only the batches before it can show that the log was rolled back.

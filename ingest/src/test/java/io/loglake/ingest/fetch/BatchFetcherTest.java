@@ -471,34 +471,6 @@ class BatchFetcherTest {
     }
   }
 
-  /** A batch is offset:values:timestamp. */
-  @ParameterizedTest
-  @CsvSource({
-    "0:x:40 1:y:41 4:z:42, true",
-    "0:a:10 2:y:41 4:z:42, true",
-    "0:x:31 9:z:42, true",
-    "0:a:10 1:bc:30 4:z:42, false",
-    "1:bc:30 4:z:5, false",
-    "4:z:42, false"
-  })
-  void checksTheEarlierBatchesIfLogCompactionRemovedTheLastOne(String log, boolean isRolledBack)
-      throws IOException {
-    FakeBroker broker = startBroker("0:a:10 1:bc:30 3:d:15");
-    try (BatchFetcher fetcher = startFetcher(0, -1, true)) {
-      assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L, 1L, 3L);
-
-      broker.restartWithLog(parseLog(log));
-
-      assertThat(
-              waitForResult(
-                  fetcher,
-                  result ->
-                      !(result instanceof FetchResult.Failed
-                          || result instanceof FetchResult.Idle)))
-          .isInstanceOf(isRolledBack ? FetchResult.Diverged.class : FetchResult.Batches.class);
-    }
-  }
-
   /** Batch b was at offset 5. The log equals an intact compacted one. */
   @Test
   @ExpectedFailure(value = "N35", message = "FetchResult.Batches")
@@ -612,7 +584,7 @@ class BatchFetcherTest {
     }
   }
 
-  private static List<Long> fetchBaseOffsets(BatchFetcher fetcher) {
+  static List<Long> fetchBaseOffsets(BatchFetcher fetcher) {
     FetchResult fetched =
         waitForResult(
             fetcher,
@@ -644,7 +616,7 @@ class BatchFetcherTest {
         new FetchResult.SourceBatch(header, ByteBuffer.allocate(0), true).createFingerprint());
   }
 
-  private static List<RecordBatch> parseLog(String log) {
+  static List<RecordBatch> parseLog(String log) {
     return Stream.of(log.split(" ")).map(batch -> createBatch(batch.split(":"))).toList();
   }
 

@@ -172,6 +172,15 @@ class QueryEndpointTest {
   }
 
   @Test
+  void asksNoClientToRepeatAWriteOfUnknownOutcome() {
+    HttpResponse<String> response = postQuery("{\"sql\": \"unconfirmed\"}");
+
+    assertThat(response.statusCode()).isEqualTo(409);
+    assertThat(response.headers().firstValue("Retry-After")).isEmpty();
+    assertThat(response.body()).contains("58030");
+  }
+
+  @Test
   void refusesAnOversizedRequest() {
     assertThat(postQuery(" ".repeat(1 << 20)).body()).contains("server.max_request_size");
   }

@@ -1,0 +1,62 @@
+package io.loglake.integration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.loglake.core.Json;
+import io.loglake.testing.ExpectedFailure;
+import java.net.URI;
+import java.net.URLConnection;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/** {@code freshness_ms} is an upper bound of the age of the oldest unsaved record, or unknown. */
+class FreshnessTest {
+  private static final Duration RECORD_AGE = Duration.ofSeconds(5);
+
+  /** The outcome is open, because a status request that times out reports no bound. */
+  @Test
+  @ExpectedFailure(value = "N306", message = "freshness_ms", isRace = true)
+  void boundsTheAgeOfARecordAfterOneFromTheFuture() throws Exception {
+    try (TestCluster cluster = TestCluster.start(TestCluster.SMALL);
+        Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getStatus().kafka()))) {
+      admin.createTopics(List.of(new NewTopic("events", 1, (short) 1))).all().get();
+      cluster.execute("CREATE TABLE events (id BIGINT)");
+      long futureMillis = System.currentTimeMillis() + Duration.ofMinutes(30).toMillis();
+      try (var producer = cluster.createProducer()) {
+        producer.send(new ProducerRecord<>("events", 0, futureMillis, null, "{\"id\": 1}")).get();
+      }
+      cluster.waitForRowCount("events", 1);
+      cluster.getLocalCluster().killNodes(List.of("writer-1"));
+      cluster.produce("events", List.of("{\"id\": 2}"));
+      Thread.sleep(RECORD_AGE);
+
+      JsonNode freshness =
+          fetchStatus(cluster).required("tables").required(0).required("freshness_ms");
+
+      assertThat(freshness.asLong(Long.MAX_VALUE))
+          .as("freshness_ms")
+          .isGreaterThanOrEqualTo(RECORD_AGE.toMillis());
+    }
+  }
+
+  private static JsonNode fetchStatus(TestCluster cluster) throws Exception {
+    URLConnection connection =
+        URI.create(cluster.getStatus().httpUrls().getFirst() + "/v1/status")
+            .toURL()
+            .openConnection();
+    connection.setRequestProperty(
+        "Authorization",
+        "Basic "
+            + Base64.getEncoder()
+                .encodeToString(("admin:" + cluster.getAdminPassword()).getBytes(UTF_8)));
+    return Json.MAPPER.readTree(connection.getInputStream());
+  }
+}
