@@ -19,3 +19,6 @@ adding and dropping it once more claims it.
 **Test.** `FieldMatchingTest`; `ColumnCommandTest` replays old entries to the fingerprint that 53112ab3 computes; the generated `FieldMappingTest`.
 
 **Cost.** A new field in stored definitions and commands. An older catalog member would ignore it and diverge, so `COMPATIBILITY_VERSION` is 4: the upgrade needs a full restart.
+
+**Retest** (independent model tester). A new `PATH` column with a renamed column's old name took that name, although no field reaches it by
+name, so the field was stored nowhere. It now takes names only from other `PATH` columns (`FieldMatchingTest.keepsAFormerNameThatAPathColumnTakes`).

@@ -20,3 +20,10 @@ which also finds a file that was loaded through a link.
 
 **Cost.** Two new fields in the import state. JSON records below a directory that names a column are parsed one at a time. Commands with two equal files, which loaded one, now fail.
 A growing export that is saved below a new `dt=` directory each day is a new partition if `dt` is a column, and is refused if not; before, only its new lines were loaded.
+
+**Retest** (independent model tester). Two regressions, both fixed:
+
+- A file that has the column of its directory loaded again from the next directory, with equal rows. A directory now makes another partition only
+  if some row depends on it (`PartitionImportTest.recognizesACopyBelowADirectoryThatFillsNothing`). That costs one more pass over such a text file.
+- A `PATH` column read the Parquet field of its own name when a struct lacked the path's last step, or when another column read that field
+  (`ImportedValueTest.givesAPathColumnNoFieldOfARecordThatLacksThePath`).

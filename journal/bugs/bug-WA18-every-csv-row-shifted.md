@@ -13,3 +13,6 @@ Refusing every such file would refuse the documented exports with trailing separ
 **Test.** `InputFileTest.refusesRowsThatMayAllBeShiftedByAnUnquotedSeparator` and `acceptsTrailingSeparatorsIfARowOrTheHeaderRulesOutAShift`.
 
 **Cost.** A real export with trailing separators is refused if all its rows have both readings.
+
+**Retest** (independent model tester). A fully quoted file with trailing separators was refused. The check now skips a file whose header is
+quoted, because its writer would quote a value with a separator.

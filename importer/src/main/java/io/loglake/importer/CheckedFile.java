@@ -6,13 +6,20 @@ import com.google.common.hash.Hashing;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
+import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.core.vector.Vectors;
 import io.loglake.ingest.json.RecordConverter;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A text file whose records were counted and checked with the writers' own converter. */
@@ -135,6 +142,31 @@ final class CheckedFile implements ImportFile {
   @Override
   public boolean isRejected(int recordIndex) {
     return rejectedIndexes.get(recordIndex);
+  }
+
+  @Override
+  public boolean dependsOnDirectory(TableDefinition table, String name, String otherValue) {
+    Map<String, String> otherValues = new HashMap<>(input.getDirectoryValues());
+    otherValues.put(name, otherValue);
+    RecordConverter own = input.findLayout(table).createConverter(table);
+    RecordConverter other = input.findLayout(table, otherValues).createConverter(table);
+    List<DataType> types = table.schema().columns().stream().map(Column::type).toList();
+    BooleanSupplier hasOtherRows =
+        () ->
+            !Vectors.toRows(types, own.takeBatches().rows())
+                .equals(Vectors.toRows(types, other.takeBatches().rows()));
+    AtomicBoolean isDifferent = new AtomicBoolean();
+    input.readRecords(
+        table,
+        (record, lineNumber) -> {
+          if (!isDifferent.get()) {
+            own.addRecord(record, 0, record.length, 0, lineNumber, 0);
+            other.addRecord(record, 0, record.length, 0, lineNumber, 0);
+            isDifferent.set((own.isFull() || other.isFull()) && hasOtherRows.getAsBoolean());
+          }
+        },
+        _ -> {});
+    return isDifferent.get() || hasOtherRows.getAsBoolean();
   }
 
   private void addRejections(Batch rejected, ImportReporter reporter) {

@@ -135,7 +135,10 @@ final class CsvReader {
           validateRow(header, cells, previousCellCount, lineNumber);
           previousCellCount = cells.size();
           concatenationChecker.addRow(cells, lineNumber);
-          shiftDetector.addRow(header, cells, lineNumber);
+          // A program that quotes its header also quotes a value with a separator.
+          if (!isHeaderQuoted) {
+            shiftDetector.addRow(header, cells, lineNumber);
+          }
           escapeDetector.addRow(header, cells, lineNumber);
           unnamedValueRowCount += header.hasUnnamedValue(cells) ? 1 : 0;
           textConsumer.accept(header.joinOptionalCells(cells));

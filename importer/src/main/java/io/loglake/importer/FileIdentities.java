@@ -20,6 +20,7 @@ import java.util.SortedMap;
 final class FileIdentities {
   private final TableDefinition table;
   private final Map<String, Boolean> fillsColumnByName = new HashMap<>();
+  private final Map<Map.Entry<ImportFile, String>, Boolean> dependsOnDirectory = new HashMap<>();
   private final ImmutableListMultimap<SortedMap<String, String>, ImportFile> filesByDirectories;
 
   /** What a file is to an imported one. */
@@ -58,7 +59,7 @@ final class FileIdentities {
     Origin doubtful = null;
     boolean hasSibling = false;
     for (Origin origin : origins) {
-      Relation relation = compareDirectories(origin, input);
+      Relation relation = compareDirectories(origin, file);
       if (relation == Relation.OTHER_PARTITION) {
         continue;
       }
@@ -90,8 +91,8 @@ final class FileIdentities {
             .anyMatch(other -> other.getDigest().equals(digest));
   }
 
-  Relation compareDirectories(Origin origin, InputFile input) {
-    Map<String, String> values = input.getDirectoryValues();
+  Relation compareDirectories(Origin origin, ImportFile file) {
+    Map<String, String> values = file.getInput().getDirectoryValues();
     Relation relation = Relation.SAME_FILE;
     for (String name : Sets.union(origin.values.keySet(), values.keySet())) {
       String originValue = origin.values.get(name);
@@ -101,10 +102,12 @@ final class FileIdentities {
       }
       boolean isInBoth = originValue != null && values.containsKey(name);
       boolean fillsColumn = fillsColumnByName.computeIfAbsent(name, this::fillsColumn);
-      if (isInBoth && fillsColumn) {
-        return Relation.OTHER_PARTITION;
-      }
-      if (isInBoth || fillsColumn) {
+      if (originValue != null && isInBoth && fillsColumn) {
+        if (dependsOnDirectory.computeIfAbsent(
+            Map.entry(file, name), _ -> file.dependsOnDirectory(table, name, originValue))) {
+          return Relation.OTHER_PARTITION;
+        }
+      } else if (isInBoth || fillsColumn) {
         relation = Relation.UNKNOWN;
       }
     }

@@ -170,7 +170,7 @@ final class ImportHistory {
                     hasher.getFirstOutline(),
                     prefix.digest(),
                     input.getDirectoryValues()));
-        if (findLongerCopy(input, identities, state.content(), prefixHashes, prefix.endsLine())
+        if (findLongerCopy(file, identities, state.content(), prefixHashes, prefix.endsLine())
             instanceof String fileName) {
           reporter.reportOnce(
               "%s: already loaded, as the start of %s; %s"
@@ -259,7 +259,7 @@ final class ImportHistory {
    * longer file starts with at least half of them, because its hashes do not cover the rest.
    */
   private @Nullable String findLongerCopy(
-      InputFile input,
+      ImportFile file,
       FileIdentities identities,
       ImportState.Content content,
       List<Long> prefixHashes,
@@ -282,7 +282,7 @@ final class ImportHistory {
           || longer.content().startIndex() != content.startIndex()) {
         continue;
       }
-      Relation relation = identities.compareDirectories(describeOrigin(longer.content()), input);
+      Relation relation = identities.compareDirectories(describeOrigin(longer.content()), file);
       if (relation == Relation.OTHER_PARTITION) {
         continue;
       }
@@ -308,7 +308,7 @@ final class ImportHistory {
       }
     }
     if (problem != null) {
-      throw input.createError(problem);
+      throw file.getInput().createError(problem);
     }
     return null;
   }

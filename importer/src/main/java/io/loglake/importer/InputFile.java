@@ -109,9 +109,14 @@ final class InputFile {
 
   /** Returns the layout of the results of {@link #readRecords}. */
   RecordLayout findLayout(TableDefinition table) {
+    return findLayout(table, directoryValues);
+  }
+
+  /** Returns the layout that the file would have in other directories. */
+  RecordLayout findLayout(TableDefinition table, Map<String, String> valuesByName) {
     try {
       Map<Column, String> defaultValues = new HashMap<>();
-      HivePartitions.matchColumns(table, directoryValues)
+      HivePartitions.matchColumns(table, valuesByName)
           .forEach((column, directory) -> defaultValues.put(column, directory.formatJson(column)));
       return new RecordLayout(getFormat(readStart()) != ImportOptions.Format.JSON, defaultValues);
     } catch (IOException exception) {

@@ -5,9 +5,11 @@ import com.google.common.io.MoreFiles;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.OrderedTasks;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.vector.Batch;
 import io.loglake.importer.parquet.ColumnMapping;
+import io.loglake.importer.parquet.HivePartitions;
 import io.loglake.importer.parquet.InvalidParquetException;
 import io.loglake.importer.parquet.ParquetFile;
 import io.loglake.importer.parquet.ParquetRows;
@@ -21,9 +23,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -227,6 +231,16 @@ final class ParquetImportFile implements ImportFile {
     if (count > 0) {
       part.addRows(count == positions.length ? batch : batch.gather(positions, count));
     }
+  }
+
+  @Override
+  public boolean dependsOnDirectory(TableDefinition table, String name, String otherValue) {
+    Set<Column> columns = HivePartitions.matchColumns(table, Map.of(name, otherValue)).keySet();
+    AtomicBoolean isFilled = new AtomicBoolean();
+    openFile(
+        table,
+        (_, mapping) -> isFilled.set(columns.stream().anyMatch(mapping::isFilledByDirectory)));
+    return isFilled.get();
   }
 
   private ParquetRows readRows(RowGroupReader reader) {

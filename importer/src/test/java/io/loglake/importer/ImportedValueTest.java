@@ -155,6 +155,39 @@ class ImportedValueTest {
     assertThat(importColumn(file, DataType.DOUBLE, null)).containsExactly(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"{id: 2} AS usr | other", "NULL AS usr | other", "0 AS unread | c"})
+  void givesAPathColumnNoFieldOfARecordThatLacksThePath(String extraField, String otherPath)
+      throws Exception {
+    Path file = directory.resolve("x.parquet");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "COPY (SELECT 1 AS id, 'view' AS c, %s) TO '%s'".formatted(extraField, file));
+    }
+    String tableName = "values_" + TABLE_SEQUENCE.incrementAndGet();
+    List<Column> columns =
+        cluster
+            .catalog
+            .createTable(
+                tableName,
+                List.of(
+                    new ColumnDefinition("c", DataType.VARCHAR, true, false, "usr.name"),
+                    new ColumnDefinition("id", DataType.BIGINT, false),
+                    new ColumnDefinition("event", DataType.VARCHAR, true, false, otherPath)),
+                Map.of())
+            .schema()
+            .columns();
+
+    new FileImporter(cluster.catalog, cluster.store, cluster.topics, messages::add)
+        .importFiles(tableName, List.of(file), ImportOptions.DEFAULTS);
+
+    assertThat(cluster.readRows(cluster.getFiles(tableName), columns.subList(0, 2)))
+        .hasToString("[[null, 1]]");
+  }
+
   private static void editFooter(Path file, Consumer<FileMetaData> editor) throws Exception {
     byte[] bytes = Files.readAllBytes(file);
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);

@@ -321,6 +321,8 @@ class InputFileTest {
   void acceptsTrailingSeparatorsIfARowOrTheHeaderRulesOutAShift() throws IOException {
     assertThat(readRows("order_id,amount,note\n2,1,299,\n3,1,x,\n"))
         .isEqualTo("[[2, 299, 100, null], [3, x, 100, null]]");
+    assertThat(readRows("\"order_id\",\"amount\",\"note\"\n\"2\",\"1\",\"299\",\n"))
+        .isEqualTo("[[2, 299, 100, null]]");
     assertThat(readRows("order_id,amount,note,\n2,1,299,\n")).isEqualTo("[[2, 299, 100, null]]");
   }
 

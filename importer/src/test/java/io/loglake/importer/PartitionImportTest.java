@@ -68,6 +68,22 @@ class PartitionImportTest {
     assertThat(readRows()).containsExactly("[1, de]", "[1, jp]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"x.csv", "x.json", "x.parquet"})
+  void recognizesACopyBelowADirectoryThatFillsNothing(String name) throws Exception {
+    importPaths(writeFile("id=1/" + name));
+
+    assertThat(importPaths(writeFile("id=2/" + name))).isEqualTo(new Result(0, 0, 1));
+  }
+
+  @Test
+  void loadsOnlyTheNewLinesOfAnExportInTheNextDirectory() throws Exception {
+    importPaths(writeFile("id=1/x.csv"));
+
+    assertThat(importPaths(Files.writeString(writeFile("id=2/x.csv"), "id\n1\n2\n")))
+        .isEqualTo(new Result(1, 0, 1));
+  }
+
   @Test
   void prefersTheFieldOfARecordToItsDirectory() throws Exception {
     Path parent = Files.createDirectories(directory.resolve("id=5/country=de"));

@@ -41,17 +41,23 @@ public final class ColumnNames {
         resolveAliases(oldColumns).stream()
             .collect(Collectors.toMap(Column::fieldId, Function.identity()));
     Set<String> takenNames = new HashSet<>();
+    // No JSON field reaches a PATH column by its name, so it takes none from a column without a
+    // PATH.
+    Set<String> takenFieldNames = new HashSet<>();
     for (Column column : newColumns) {
       Column old = oldColumnsById.get(column.fieldId());
       if (!column.isDropped() && (old == null || !old.name().equals(column.name()))) {
         takenNames.add(normalizeName(column.name()));
+        if (column.path() == null) {
+          takenFieldNames.add(normalizeName(column.name()));
+        }
       }
     }
     return newColumns.stream()
         .map(
             column ->
                 oldColumnsById.get(column.fieldId()) instanceof Column old
-                    ? inheritAliases(old, column, takenNames)
+                    ? inheritAliases(old, column, old.path() == null ? takenFieldNames : takenNames)
                     : column)
         .toList();
   }

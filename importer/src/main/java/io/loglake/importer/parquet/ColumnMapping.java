@@ -11,9 +11,11 @@ import io.loglake.ingest.json.ColumnMatcher;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Which field of a file, or which directory name, fills each column of a table. Immutable. */
@@ -82,13 +84,28 @@ public final class ColumnMapping {
     return table.schema().columns().stream().filter(column -> !column.isHidden()).toList();
   }
 
-  /** A column with a PATH that the file lacks reads the field of its own name. */
+  /** Returns whether a directory, and no field, fills {@code column}. */
+  public boolean isFilledByDirectory(Column column) {
+    return constants.containsKey(column);
+  }
+
+  /**
+   * If the file lacks the first field of a column's PATH, the column reads the field of its own
+   * name, unless another column reads that.
+   */
   private void matchFields(List<ParquetField> fileFields) {
     List<String> names = Lists.transform(fileFields, ParquetField::getName);
     List<Column> columns = table.schema().columns();
     Map<Column, Integer> fieldIndexes = ColumnMatcher.createForFields(columns).selectIndexes(names);
     Map<Column, Integer> nameIndexes = new ColumnMatcher(columns).selectIndexes(names);
     Map<Integer, Map<Column, ColumnSource>> sourcesByIndex = new TreeMap<>();
+    Set<Integer> readIndexes = new HashSet<>();
+    for (Column column : listDeclaredColumns(table)) {
+      readIndexes.add(
+          column.path() instanceof String text
+              ? names.lastIndexOf(FieldPath.parse(text).getFieldName())
+              : fieldIndexes.getOrDefault(column, -1));
+    }
     for (Column column : listDeclaredColumns(table)) {
       int index = fieldIndexes.getOrDefault(column, -1);
       ColumnSource source = null;
@@ -101,10 +118,11 @@ public final class ColumnMapping {
               ColumnSource.resolveSteps(
                   fileFields.get(index), path.getNestedSteps(), index == nameIndex);
         }
-        if (source == null) {
+        if (index < 0) {
+          index = readIndexes.contains(nameIndex) ? -1 : nameIndex;
+        } else if (source == null && !(index == nameIndex && fileFields.get(index).isLeaf())) {
           // A struct at the start of the path is not the column's value, whatever its name.
-          boolean isParent = index >= 0 && index == nameIndex && !fileFields.get(index).isLeaf();
-          index = isParent ? -1 : nameIndex;
+          index = -1;
         }
       }
       if (index >= 0) {

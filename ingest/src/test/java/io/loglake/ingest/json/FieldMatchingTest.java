@@ -72,6 +72,16 @@ class FieldMatchingTest {
     assertThat(convertRecords(readTable(), fields)).containsExactly(expected);
   }
 
+  @Test
+  void keepsAFormerNameThatAPathColumnTakes() {
+    catalog.createTable("t", List.of(ID), Map.of());
+    changeColumns("+a a>b");
+    catalog.addColumn("t", new ColumnDefinition("a", DataType.BIGINT, true, false, "$.p.a"));
+
+    assertThat(convertRecords(readTable(), "\"a\":1,\"p\":{\"a\":2}"))
+        .containsExactly("{a=2, b=1}");
+  }
+
   /** Such a definition has former names, and no aliases. */
   @ParameterizedTest
   @CsvSource(
