@@ -384,6 +384,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
         synchronizeReplica();
       }
       return reply.result();
+    } catch (LeaderCaller.AbortedOperationException cancellation) {
+      throw attempts.convertFailure(cancellation.getFailure());
     } catch (RuntimeException failure) {
       throw attempts.convertFailure(LogLakeException.from(failure));
     }
@@ -397,7 +399,11 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     CatalogProtocol.Deadline deadline = leaderClock.createDeadline(SUBMIT_TIMEOUT);
     // After the deadline is set, so that nothing is appended later than SUBMIT_TIMEOUT after a
     // cancel.
-    cancellationCheck.run();
+    try {
+      cancellationCheck.run();
+    } catch (LogLakeException cancellation) {
+      throw new LeaderCaller.AbortedOperationException(cancellation);
+    }
     attempts.recordAttempt(deadline);
     return router.callAndWait(
         address,

@@ -19,6 +19,22 @@ final class LeaderCaller {
   private volatile @Nullable String leaderAddress;
   private volatile boolean isClosed;
 
+  /** Ends the retries of an operation, whatever the code of {@link #getFailure}. */
+  static final class AbortedOperationException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final LogLakeException failure;
+
+    AbortedOperationException(LogLakeException failure) {
+      super(failure);
+      this.failure = failure;
+    }
+
+    LogLakeException getFailure() {
+      return failure;
+    }
+  }
+
   LeaderCaller(String nodeId, ReadQueue reads, Duration requestTimeout) {
     this.nodeId = nodeId;
     this.reads = reads;

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change that may have been submitted succeeds or fails with {@code UNAVAILABLE}. */
@@ -110,6 +111,36 @@ class WriteOutcomeTest {
                     batch.setCancellationCheck(cancellationCheck);
                   }));
 
+      assertTableExists(client);
+    }
+  }
+
+  @ParameterizedTest(name = "sentCount={0}")
+  @CsvSource({"0, QUERY_CANCELED", "1, UNAVAILABLE"})
+  void sendsNothingAfterACheckThatThrowsOnce(int sentCount, ErrorCode expectedCode) {
+    try (var cluster = new TestCluster(directory, 1).startAll()) {
+      CatalogClient client = cluster.startClient("client");
+      createTable(client, "events");
+      var checkCount = new AtomicInteger();
+      Runnable cancellationCheck =
+          () -> {
+            int index = checkCount.getAndIncrement();
+            cluster.delaysSubmissions = index < sentCount;
+            if (index == sentCount) {
+              throw new LogLakeException(ErrorCode.QUERY_CANCELED, "The client has disconnected");
+            }
+          };
+
+      assertFailsWith(
+          expectedCode,
+          () ->
+              client.changeDefinitions(
+                  batch -> {
+                    batch.dropTable("events");
+                    batch.setCancellationCheck(cancellationCheck);
+                  }));
+
+      assertThat(checkCount).hasValue(sentCount + 1);
       assertTableExists(client);
     }
   }
