@@ -14,3 +14,5 @@ Any other read halves its rows until their pages have at most 4 MiB, and decodes
 **Cost.** One more pass over the index for each read. Large reads take a round trip for each window, and a page at the border of two windows is fetched twice. The 24 statements of the reproduction all answered, in 36 s on 2 cores of a busy machine.
 
 **Not changed.** `StreamedColumn` still sizes its windows by the recorded width of a file's widest column. No failure was shown there.
+
+**Retest** (independent model tester). A lookup of 4,000 rows of 200 dictionary-encoded columns failed with `53200`, because codes were counted as their text. They now count as codes while a column stays encoded (`reservesRepeatedTextOnce`).

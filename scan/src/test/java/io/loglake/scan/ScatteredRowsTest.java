@@ -17,6 +17,7 @@ import io.loglake.engine.plan.PlanNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -73,6 +74,21 @@ class ScatteredRowsTest {
 
       assertThat(context.getReservedBytes()).isZero();
       assertThat(table.execute(plan, table.getSnapshot(), ONE_SHARD)).hasSize(1000);
+    }
+  }
+
+  @Test
+  void reservesRepeatedTextOnce() {
+    TableSchema schema = createSchema(40);
+    List<DataType> types = schema.columns().stream().map(Column::type).toList();
+    List<Object> row = Vectors.toRows(types, createRows(schema, 1, 1, 600)).getFirst();
+    Plans plans = new Plans(schema);
+    PlanNode plan = plans.scan(List.of(plans.compare("user_id", "=", 0L)));
+    try (TestTable table =
+        createTable(schema, Vectors.createBatch(types, Collections.nCopies(1000, row)))) {
+      assertThat(
+              table.execute(plan, table.getSnapshot(), ONE_SHARD, new SimpleQueryContext(8 << 20)))
+          .hasSize(1000);
     }
   }
 

@@ -7,6 +7,7 @@ import io.loglake.cache.segment.Segment;
 import io.loglake.core.table.Column;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.core.vector.DictionaryVector;
 import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
 import io.loglake.format.VectorSlice;
@@ -42,6 +43,7 @@ public final class PendingValues implements AutoCloseable {
 
   private final LoadMemory nodeMemory;
   private final List<List<ColumnVector>> partsByColumn = new ArrayList<>();
+  private final List<ColumnSize> sizesByColumn = new ArrayList<>();
   private long decodedBytes;
 
   /** The bytes that the read-ahead has reserved, or empty if there is none. */
@@ -49,6 +51,33 @@ public final class PendingValues implements AutoCloseable {
 
   /** Null once this read is closed. */
   private @Nullable CompletableFuture<List<FetchedRows>> readAhead;
+
+  /**
+   * The size of a column's concatenation, which stays dictionary-encoded if all of its parts are.
+   */
+  private static final class ColumnSize {
+    private long flatBytes;
+    private long sizeBytes;
+    private boolean isEncoded = true;
+
+    /** Returns the growth in bytes. */
+    long addPart(ColumnVector part) {
+      long partBytes =
+          VectorSlice.estimateFlatBytes(List.of(new Batch(List.of(part), part.size())));
+      long previousBytes = sizeBytes;
+      flatBytes += partBytes;
+      if (isEncoded && part instanceof DictionaryVector encoded) {
+        sizeBytes +=
+            Math.min(
+                partBytes,
+                (long) Integer.BYTES * part.size() + encoded.dictionary().getSizeBytes());
+      } else {
+        isEncoded = false;
+        sizeBytes = flatBytes;
+      }
+      return sizeBytes - previousBytes;
+    }
+  }
 
   /** {@code sourceRows} are distinct indexes into {@code fileRows}, the rows of the segment. */
   public PendingValues(
@@ -66,6 +95,7 @@ public final class PendingValues implements AutoCloseable {
     sortedRows = IntStream.of(sourceRows).sorted().toArray();
     positions = IntStream.of(sourceRows).map(row -> Arrays.binarySearch(sortedRows, row)).toArray();
     columns.forEach(_ -> partsByColumn.add(new ArrayList<>()));
+    columns.forEach(_ -> sizesByColumn.add(new ColumnSize()));
     nodeMemory = segment.getTable().getLoader().getMemory();
     reservation = measurePages(0, sortedRows.length).thenApply(this::tryReserveReadAhead);
     readAhead =
@@ -140,8 +170,7 @@ public final class PendingValues implements AutoCloseable {
     for (int index = 0; index < columns.size(); index++) {
       for (FetchedRows part : parts) {
         ColumnVector values = decoder.decodePage(part, columns.get(index), new HashMap<>());
-        decodedBytes +=
-            VectorSlice.estimateFlatBytes(List.of(new Batch(List.of(values), values.size())));
+        decodedBytes += sizesByColumn.get(index).addPart(values);
         context.setFetchedSize(pageBytes, decodedBytes);
         partsByColumn.get(index).add(values);
       }
