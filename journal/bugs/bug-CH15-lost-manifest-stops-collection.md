@@ -6,3 +6,5 @@
 - **Fix:** The files of a removed manifest that cannot be read are left to orphan collection. A stored table with an unreadable manifest keeps only its own orphans.
 - **Test:** `LostManifestTest`.
 - **Cost:** None.
+
+**Retest** (independent model tester, restore and upgrade). Only read; no way to delete a needed file was seen.

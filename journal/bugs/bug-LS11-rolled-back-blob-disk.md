@@ -12,3 +12,5 @@
 - **Options rejected:** A fingerprint in the catalog at shutdown is missing after a kill, and at a restore. Requiring every node for each restore would refuse the common loss of one machine.
 - **Test:** In `DiskAdmissionTest`: `restartedDiskCountsForTheListingOfARestoreUnlessItIsRolledBack`, `rolledBackDiskWaitsForTheOnlyOtherHolderOfAReplacedObject`, and `rolledBackDiskWaitsForAHandoffReplicaWhileAllTargetsAreDown`, which was expected to fail.
 - **Cost:** One write to a memory file system for each stored or deleted object. After a reboot, a restore beside a lost blob node needs `--backup PATH` in a store of up to six nodes, and a node is not ready while all targets of a file are down.
+
+**Retest** (independent model tester, restore and upgrade). Right with five blob nodes in a cold start, a rolling restart, a replaced disk and a restore with two down. A blank disk that registers first, and a machine that is rolled back with the only catalog member, can still lose an acknowledged row.

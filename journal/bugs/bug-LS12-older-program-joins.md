@@ -6,3 +6,5 @@
 - **Fix:** The version byte of the RPC handshake is now that version. Every earlier program sends and requires 1, so both ends refuse, whatever the role or tool.
 - **Test:** `RpcTest.rejectsPeerOfAnEarlierVersion`.
 - **Cost:** A changed protocol: all nodes and tools must be upgraded together, as this release already required.
+
+**Retest** (independent model tester, restore and upgrade). `node list` of 53112ab3 was refused, and so was `cluster restart`. Clusters of 53112ab3 and e72d234 opened whole after a stop, a kill and a restore.

@@ -19,3 +19,5 @@ of Kafka, and the property would grow with the partitions.
 **Cost.** Two catalog commits for each trim of a topic. If a writer stops within a trim, `CREATE TABLE` on that topic fails with `58030`
 after 10 s, until the next pass or for 5 minutes, unless it starts at `'latest'`. A writer that is paused for longer than that between
 taking the lock and sending its request can still delete a new table's first records; the table then stops and names them.
+
+**Retest** (independent model tester, sources, console and access). 152 tables that were created beside frequent trimming and killed writers were right; the end of the run cut four more short.

@@ -16,3 +16,5 @@ A copy with the same name at another endpoint passes for the bucket until it is 
 **Test.** `S3StorageTest.refusesAProcessWithAnotherStore`.
 
 **Cost.** Two RPC methods, and a file in the data directory of a catalog member. A start waits up to 3 s if most members do not answer. If two members with different stores see only each other, either or both may refuse to start.
+
+**Retest** (independent model tester, restore and upgrade). A new endpoint for the same bucket worked after a restore. A wrong bucket was not tried.

@@ -8,3 +8,5 @@
 - **Cost:** More transactions fail with `40001`, some at a statement instead of `COMMIT`. A replaced target of DDL is `40001` instead of `42704`. A write needs one quorum read less. No stored format changed.
 
 PostgreSQL cannot be the oracle of the generated test, because its locks block exactly the interleavings that matter. Failing every commit after any DDL on a table that was only read was rejected: it would fail plain queries of tables that are swapped periodically, and their results are right.
+
+**Retest** (independent model tester, transactions). About 30,000 random statements equalled 53112ab3. 40 scenarios of two sessions found N316.

@@ -11,3 +11,5 @@
 - **Fix:** Calls that the leader canceled are retried. `SubmissionAttempts` turns every failure after the first attempt was sent into `58030`, except that attempt's own refusal for size, and resends for 5 minutes of catalog time at most. `confirmDurability` throws only `58030`. A fatal error abandons the queued requests, and is `58030` if a commit was not yet acknowledged.
 - **Test:** `WriteOutcomeTest`, `ClientConnectionTest`, `CommitOutcomeTest`. `CatalogOwnershipTest.freesFullStoreButAcknowledgesNoRowChange` expected `53100` of a committed change, which is the bug; it now expects `58030`.
 - **Cost:** On a full store, `TRUNCATE` and DDL report `58030` instead of `53100`. An import whose files fit but whose backup does not retries before it gives up.
+
+**Retest** (independent model tester, transactions). About 9,800 writes under cancellations, timeouts, restarts, kills, pauses and hung or full disks were neither lost nor repeated. A terminated `COMMIT AND CHAIN` reported `57P01` although it had committed. The pause of 10 minutes was not repeated.

@@ -24,3 +24,5 @@ Options that were not taken:
 
 **Cost.** A console write takes one more request and one catalog commit. The catalog holds up to 1,000 properties of 50 bytes.
 If two writes draw the same property between issue and use, one in 1,000 of such overlaps, the second gets `58030` and runs nothing.
+
+**Retest** (independent model tester, sources, console and access). Cuts, a 502, double clicks and a held key each gave one row. With 30 concurrent clients, 1 of 300 first uses of a token was refused as used up. A token is not bound to its statement.

@@ -16,3 +16,5 @@ with ports from 10,000, are likelier than a default port. Holding the ports woul
 `SO_REUSEADDR`. Tests that run beside such programs need their own network namespace.
 
 **Cost.** None.
+
+**Retest** (independent model tester, sources, console and access). By reading, no test is weaker than at 53112ab3. The compaction test does not have the bound of e72d234, one small file in all, but one for each day, and only as an expected failure.

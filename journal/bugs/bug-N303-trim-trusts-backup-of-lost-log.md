@@ -12,3 +12,5 @@ restore, 999 of 2,000 saved rows were gone, and the partition was `running`.
 **Test.** `ResumeIngestTest.trimsNothingThatABackupFromBeforeTheResumeWouldReadAgain`.
 
 **Cost.** A trim fetches up to three batches for each partition and table, instead of one. After a resume it waits for a newer backup.
+
+**Retest** (independent model tester, sources, console and access). Only the reproduction was run again, and passed.

@@ -11,3 +11,5 @@
 **Test.** `QueryEndpointTest.asksNoClientToRepeatAWriteOfUnknownOutcome`.
 
 **Cost.** A program that looks for status 503 must also look for 409, or for the SQLSTATE.
+
+**Retest** (independent model tester, sources, console and access). With the blob node paused, a write got 409 without `Retry-After`.

@@ -11,3 +11,5 @@
 **Test.** `TableStartTest.startsAtARecordOfThatTimeAndNotAtAMarker`.
 
 **Cost.** One fetch for each partition, and a scan after a marker. After a minute the statement fails with `54000` and asks for offsets.
+
+**Retest** (independent model tester, sources, console and access). Right on transactional topics. With 1,500 partitions the statement takes 3.6 s instead of 0.4 s. By reading, an aborted record can be the match.

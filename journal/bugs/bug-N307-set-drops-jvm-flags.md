@@ -12,3 +12,5 @@ the error for one that the command would report.
 **Test.** `ServerJvmOptionsTest`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, transactions). The tester confirmed the fix.

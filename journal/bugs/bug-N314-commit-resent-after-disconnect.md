@@ -8,3 +8,5 @@
 - **Cost:** A commit that is canceled during its retries fails with `58030`, where it might have succeeded later.
 
 A node that is paused, or that the close does not reach, cannot tell that its client has given up, and may still commit. No server can: the request itself may be delayed in the network. The manual says how to make the outcome final.
+
+**Retest** (independent model tester, transactions). The `INSERT` case passed, but DDL still took effect late (N346).

@@ -8,3 +8,5 @@
 - **Cost:** Above `READ COMMITTED`, DDL is validated twice or three times.
 
 Two needless but safe `40001` remain: a `TRUNCATE` after reading a system table that describes all tables' rows, and a change to a column that the transaction itself added, beside another session's `ADD COLUMN`.
+
+**Retest** (independent model tester, transactions). The tester confirmed the fix.

@@ -7,3 +7,5 @@
   An error does not tell which expression raised it, so this applies to the user's expressions too.
 - **Test:** `HiddenValueTest.omitsHiddenValuesFromTheErrorsOfAView`.
 - **Cost:** On such a view, a restricted user's failed cast no longer names the value. An administrator who runs the statement gets the full message.
+
+**Retest** (independent model tester, sources, console and access). About 125 statements on 11 views showed no hidden value.

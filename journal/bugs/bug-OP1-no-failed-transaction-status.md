@@ -6,3 +6,5 @@
 - **Fix:** A failed block has the status `E`.
 - **Test:** `PortalTest.recoversFromAnErrorWithAutosave`, `repliesAsPostgresDoes`.
 - **Cost:** None.
+
+**Retest** (independent model tester, transactions). pgjdbc in five configurations, psycopg, psycopg2 and SQLAlchemy worked, but psycopg left its cursors open after an error.

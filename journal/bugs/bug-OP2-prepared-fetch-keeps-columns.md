@@ -6,3 +6,5 @@
 - **Fix:** Bind and Describe take the columns of the cursor that has the name then, as in PostgreSQL.
 - **Test:** `PortalTest.repliesAsPostgresDoes`.
 - **Cost:** None.
+
+**Retest** (independent model tester, transactions). Only the reproduction was run again, and passed.

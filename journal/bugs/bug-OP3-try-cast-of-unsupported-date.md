@@ -6,3 +6,5 @@
 - **Fix:** It is NULL for `0A000` too. Unsupported pairs of types are still refused before any row is read.
 - **Test:** `TryCastTest`.
 - **Cost:** A valid date in such a form, like `Jan 5 2026`, is NULL, as is every value on which `CAST` fails.
+
+**Retest** (independent model tester, sources, console and access). Seven odd values raised no error.

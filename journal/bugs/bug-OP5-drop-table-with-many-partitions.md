@@ -12,3 +12,5 @@ At Zstandard's level 9 and with the positions' read spans they took 1,333,000. A
 **Test.** `VersionedPropertyTest.storesThePositionsOfTheMostPartitions`.
 
 **Cost.** Such a drop spends a few seconds on compression. Earlier versions refuse the new format.
+
+**Retest** (independent model tester, sources, console and access). Only the reproduction was run again, and passed.

@@ -6,3 +6,5 @@
 - **Fix:** Each colon within the maximum length of a name is tried as the separator, from the left. Refusing such names would not help the existing users.
 - **Test:** `HttpAuthenticatorTest`.
 - **Cost:** One user lookup and one key derivation for each colon that is tried, at most 64.
+
+**Retest** (independent model tester, sources, console and access). The case passed on a cluster.

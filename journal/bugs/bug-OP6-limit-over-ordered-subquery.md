@@ -6,3 +6,5 @@
 - **Fix:** `SubqueryChecks` moves a limit through projections, and merges it into an inner sort that has the same leading order.
 - **Test:** `SubqueryLimitTest`.
 - **Cost:** None. Other errors within the subquery remain N119.
+
+**Retest** (independent model tester, sources, console and access). 500 generated statements equalled DuckDB.

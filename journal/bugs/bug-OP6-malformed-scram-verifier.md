@@ -6,3 +6,5 @@
 - **Fix:** It also checks the iteration count, the Base64 and the key lengths. Any other text is a password, as in PostgreSQL. A stored malformed verifier matches no password.
 - **Test:** `ScramVerifierTest.rejectsAMalformedVerifier`.
 - **Cost:** None.
+
+**Retest** (independent model tester, sources, console and access). The case passed on a cluster.

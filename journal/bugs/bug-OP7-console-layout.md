@@ -14,3 +14,5 @@ statement and when the window gains the focus.
 **Test.** `ConsoleTest`: `listsTablesInANarrowWindow`, `scrollsToAnErrorInALongStatement`, `listsAnotherSessionsNewTable`.
 
 **Cost.** One `GET /v1/tables` for each statement.
+
+**Retest** (independent model tester, sources, console and access). The list, a new table and the error were visible at 800 px.

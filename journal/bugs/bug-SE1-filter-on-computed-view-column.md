@@ -7,3 +7,5 @@
 - **Test:** `HiddenValueTest.answersAsWithoutTheHiddenRows` compares generated statements on 17 view shapes with a table that lacks the hidden rows, on the cached, streamed and reusing paths.
   It checks the answers and not only the messages, since whether a statement fails also shows a hidden value. It fails at 53112ab3.
 - **Cost:** For a restricted user, a filter on a column that the view computes with a function that can fail, such as `date_trunc`, no longer prunes files. With a join or `HAVING` in the view, it runs on the coordinator.
+
+**Retest** (independent model tester, sources, console and access). About 125 statements on 11 views showed no hidden value.

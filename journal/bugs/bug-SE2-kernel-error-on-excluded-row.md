@@ -6,3 +6,5 @@
 - **Fix:** Both use `ScanTask.findDeclineReason`, which covers every code that an expression can raise for a value: the classes 0A, 21, 22, 42 and 54.
 - **Test:** The funnels of `HiddenValueTest.answersAsWithoutTheHiddenRows`.
 - **Cost:** None.
+
+**Retest** (independent model tester, sources, console and access). Only the reproduction was run again, and passed.

@@ -7,3 +7,5 @@
   Not evaluating such subqueries would lose the pruning, and break those in the arguments of `generate_series`.
 - **Test:** `HiddenValueTest` searches `EXPLAIN` and `EXPLAIN ANALYZE` of each statement for marked values.
 - **Cost:** Such a plan does not show the user's own constants either.
+
+**Retest** (independent model tester, sources, console and access). About 125 statements on 11 views showed no hidden value.

@@ -6,3 +6,5 @@
 - **Fix:** A restricted user needs the grant both now and in that snapshot, also in system tables. Reading a relation that was granted later is `40001`.
 - **Test:** `TransactionBindingTest.showsARestrictedUserNothingThatWasRemovedAfterItsSnapshot`.
 - **Cost:** A new grant reaches such a user only in the next transaction. A `REVOKE` still applies at once.
+
+**Retest** (independent model tester, transactions). The reproduction and further grants and views passed.

@@ -8,3 +8,5 @@
   After a `DELETE` or `TRUNCATE`, a file must be in the latest snapshot, or its location must have the signature that the manifests of later snapshots add. Searching all retained snapshots instead would cost a file listing for each compaction.
 - **Test:** `EndpointTest.omitsDroppedColumnsFromTheFilesOfARestrictedUser` and `refusesFilesWithDeletedRowsToARestrictedUser`.
 - **Cost:** A restricted user's scan fails if a `DROP COLUMN`, or a `DELETE` that rewrites one of its files, commits meanwhile. That user's file locations change with each `DELETE`, and a request with an earlier location searches the table's file list. Stored formats are unchanged.
+
+**Retest** (independent model tester, sources, console and access). Served files had no dropped value, and stale keys and snapshots were refused.

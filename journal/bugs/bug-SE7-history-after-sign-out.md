@@ -12,3 +12,5 @@ the browser.
 **Test.** `ConsoleTest.signOutDeletesTheHistoryOfAUserWhoReloaded`.
 
 **Cost.** Users who share a browser profile lose their history when one of them signs out.
+
+**Retest** (independent model tester, sources, console and access). Sign out cleared every history.

@@ -6,3 +6,5 @@
 - **Fix:** `cluster start`, `server` and `config generate` split the argument themselves, and name no value.
 - **Test:** `MainTest.printsNoValueOfASetting`.
 - **Cost:** None.
+
+**Retest** (independent model tester, sources, console and access). No value was echoed, but the fix caused [N307](bug-N307-set-drops-jvm-flags.md). `server` still prints a stray argument, such as half of an unquoted password.

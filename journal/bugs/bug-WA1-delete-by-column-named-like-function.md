@@ -8,3 +8,5 @@
 - **Cost:** A second search of the id columns, only if selected rows are missing.
 
 The first attempt passed a quoted parser position to the identifier, which Calcite ignores: it reads the components' positions. Accepting missing rows after any deleting commit would have been cheaper, but proves nothing on a table with retention.
+
+**Retest** (independent model tester, transactions). Only the reproduction was run again, and passed.

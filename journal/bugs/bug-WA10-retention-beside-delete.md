@@ -12,3 +12,5 @@ of deletions stop retention. After a job has ended, it waits for the next check.
 **Test.** `RetentionTest.dropsAWholeDayWhileADeleteHasReservedOneOfItsFiles`.
 
 **Cost.** A `DELETE` that was already rewriting an expired file repeats its work, or retention does after 10 s.
+
+**Retest** (independent model tester, sources, console and access). No partial day beside deletions in and outside of transactions.

@@ -6,3 +6,5 @@
 - **Fix:** A conjunct moves only if it reads such a key as the direct operand of a comparison, `IN` or a test for NULL.
 - **Test:** `EqualKeysTest.keepsAFilterThatSplitsEqualKeysAboveWindowsAndGroups`.
 - **Cost:** A function of a `NUMERIC`, `DOUBLE PRECISION` or `INTERVAL` key is filtered after the window or grouping.
+
+**Retest** (independent model tester, sources, console and access). 13 variants were right.

@@ -6,3 +6,5 @@
 - **Fix:** A completed portal without a result fails with `55000`, as in PostgreSQL.
 - **Test:** `PortalTest.repliesAsPostgresDoes`.
 - **Cost:** None.
+
+**Retest** (independent model tester, transactions). Only the reproduction was run again, and passed.

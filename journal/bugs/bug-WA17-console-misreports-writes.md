@@ -17,3 +17,5 @@ request commits at once.
 `reportsAWriteThatWasReplacedBeforeItRan`, `explainsThatATransactionCannotRunInParts`.
 
 **Cost.** No other statement runs in that tab until a write ends or is canceled.
+
+**Retest** (independent model tester, sources, console and access). Cancel and replacement reported the true outcome.

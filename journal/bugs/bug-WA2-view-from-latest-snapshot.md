@@ -6,3 +6,5 @@
 - **Fix:** The transaction keeps the definitions and properties of its first query, also after its idle timeout releases the snapshot. `SERIALIZABLE` checks at the commit that the views that it read are unchanged. A restricted user gets `40001` for a view that has changed, because that changes what it grants.
 - **Test:** `TransactionBindingTest.readsTheViewsOfItsSnapshotEvenAfterAnIdleTimeout`; `GeneratedHistoryTest`.
 - **Cost:** An open transaction retains one version of the catalog metadata, most of which it shares with the latest.
+
+**Retest** (independent model tester, transactions). Nested views were right. One of 282 pairs of `SERIALIZABLE` transactions had no serial order, because it read `information_schema`.

@@ -12,3 +12,5 @@ topic, so another default name would give an empty table.
 **Test.** `TableStartTest.sharesTheTopicOfARenamedTableOnlyOnRequest`.
 
 **Cost.** Such a statement needs one more option.
+
+**Retest** (independent model tester, sources, console and access). Renames and swaps were refused as documented.

@@ -13,3 +13,5 @@ text column with a NULL is exported with a `row_number` column. Rows with a NULL
 **Test.** `ConsoleTest.exportsASingleNullDifferentlyFromEmptyText`, `FunnelChartTest.funnelChartDrawsNoRollupTotalAsAStep`.
 
 **Cost.** That export has a second column.
+
+**Retest** (independent model tester, sources, console and access). The export keeps NULL apart from empty text. The check of the chart was inconclusive.

@@ -6,3 +6,5 @@
 - **Fix:** A statement collects its reads in a `ReadSet` of its own, which the transaction adopts when the statement joins it.
 - **Test:** `TransactionBindingTest.checksTheReadsOfTheFirstStatementOfASerializableBatch`.
 - **Cost:** None.
+
+**Retest** (independent model tester, transactions). Only the reproduction was run again, and passed.

@@ -6,3 +6,5 @@
 - **Fix:** A deletion omits what the transaction has removed, and a truncating write rewrites no stored file. The state machine is unchanged, because stored entries must keep their outcomes.
 - **Test:** `OwnChangesTest.bringsNoTruncatedRejectedRecordBack`, `RowWriterTest.rewritesNoFileThatTheSameWriteTruncates`.
 - **Cost:** None.
+
+**Retest** (independent model tester, transactions). Only the reproduction was run again, and passed.

@@ -6,3 +6,5 @@
 - **Fix:** Reads compare all five, and compute the time and the bucket with the code that the commit uses (`RowIdFunctions`).
 - **Test:** `OwnChangesTest.hidesOnlyTheDeletedOneOfTwoRowsWithTheSameOffset`.
 - **Cost:** After a `DELETE`, the transaction's reads of that table also read its time and key columns.
+
+**Retest** (independent model tester, transactions). The reproduction and other key types passed.

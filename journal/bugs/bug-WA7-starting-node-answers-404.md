@@ -6,3 +6,5 @@
 - **Fix:** `HttpListener` answers 503 for such a path until the handler of `/`, the last one, is added. A node without the role `query` always does.
 - **Test:** `HttpListenerTest.answersUnavailableUntilTheRootHandlerIsAdded`.
 - **Cost:** None.
+
+**Retest** (independent model tester, sources, console and access). A starting node answered only 503.

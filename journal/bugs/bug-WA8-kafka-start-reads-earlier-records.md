@@ -13,3 +13,5 @@ client's fast clock, is waited for. A later one is refused: it would need a posi
 **Test.** `TableStartTest`: `startsAfterTheRecordsBehindAnOpenTransaction`, `refusesAStartInTheFuture`.
 
 **Cost.** A table skips the earlier records of a transaction that is open at its start, and reads the later ones.
+
+**Retest** (independent model tester, sources, console and access). `latest` and a time within committed and aborted transactions were right.

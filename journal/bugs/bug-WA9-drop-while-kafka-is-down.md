@@ -13,3 +13,5 @@ have made it depend on Kafka.
 **Test.** `TableStartTest.needsAStartIfADropWithoutKafkaLeftUnsavedRecords`.
 
 **Cost.** That refusal, and a new field in a catalog property. A drop by an earlier version has no such mark.
+
+**Retest** (independent model tester, sources, console and access). With Kafka killed at the drop, `CREATE TABLE` was refused until it had `kafka_start`.
