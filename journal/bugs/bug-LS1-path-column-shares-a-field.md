@@ -12,3 +12,5 @@ The first 512 records go through the general parser, so every test with few reco
 **Test.** `FieldMatchingTest.fillsAPathColumnThatSharesItsField`, and the generated `FieldMappingTest`.
 
 **Cost.** Such a field loses the specialized loop; not measured. Stored rows are not repaired: the changelog says how to reload them.
+
+**Retest** (independent model tester, fields and import). Right in 40 generated tables, each with 6,000 Kafka records and imports.

@@ -11,3 +11,5 @@
 **Test.** `ImportedValueTest`. `PathTreeTest.rejectsInvalidNestedValuesAndIgnoresTheColumnName` had asserted the bug, and now expects that record to be rejected.
 
 **Cost.** None.
+
+**Retest** (independent model tester, fields and import). The case held.

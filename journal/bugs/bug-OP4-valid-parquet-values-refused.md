@@ -13,3 +13,5 @@ The row groups' counts replace a total of 0. Every format accepts `YYYYMMDD` for
 **Test.** `ImportedValueTest`.
 
 **Cost.** A file of which no field can fill any column is now refused also if it has the first name of a `PATH`.
+
+**Retest** (independent model tester, fields and import). 13 Parquet types into 8 column types had no wrong value. FLOAT16 and a row count of 0 were not tried.

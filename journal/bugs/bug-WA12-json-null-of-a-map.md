@@ -11,3 +11,5 @@
 **Test.** `TextValueTest.tellsTheJsonNullOfAMapFromAnAbsentKey`.
 
 **Cost.** A second search of the map in rows without a value.
+
+**Retest** (independent model tester, fields and import). About 70 JSON queries equalled PostgreSQL 15, but for the subscript of a map.

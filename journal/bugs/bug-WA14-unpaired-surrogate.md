@@ -11,3 +11,5 @@
 **Test.** `TextValueTest`, `QueryEndpointTest.refusesAnUnpairedSurrogate`.
 
 **Cost.** One pass over each such string.
+
+**Retest** (independent model tester, fields and import). No wrong value in literals and JSON. HTTP parameters were not tried.

@@ -12,3 +12,5 @@ PostgreSQL 15 also refuses `a\.b`, but silently drops the marker of `a\.` at the
 **Test.** `BulkLoadTest.readsEscapesAndEndMarkersAsPostgres`.
 
 **Cost.** Data in another encoding is copied once more and reserves three times the memory. An undecodable byte names its line, but no column.
+
+**Retest** (independent model tester, fields and import). 75 cases stored no wrong value.

@@ -11,3 +11,5 @@
 **Test.** `ImportedValueTest`.
 
 **Cost.** Rows that were imported earlier keep `501.0`.
+
+**Retest** (independent model tester, fields and import). The case held.
