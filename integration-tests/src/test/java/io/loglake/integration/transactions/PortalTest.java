@@ -6,6 +6,7 @@ import io.loglake.integration.Programs;
 import io.loglake.integration.TestCluster;
 import io.loglake.integration.postgres.ReferencePostgres;
 import io.loglake.integration.postgres.StatementResult;
+import io.loglake.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -77,6 +78,42 @@ final class PortalTest {
     }
     assertThat(cluster.queryRows("SELECT id FROM autosaved ORDER BY id"))
         .containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void leaksNoCursorThatPsycopgClosesInAFailedBlock() {
+    String script =
+        """
+        connection.autocommit = False
+        earlier = connection.cursor("earlier").execute("SELECT 7")
+        try:
+            with connection.cursor("report") as cursor:
+                cursor.execute("SELECT 1")
+                connection.execute("TABLE missing")
+        except psycopg.errors.UndefinedTable:
+            pass
+        for name in ["report", "report", "second", "third"]:
+            with connection.cursor(name) as cursor:
+                cursor.execute("TABLE items").fetchone()
+        print(earlier.fetchone(), connection.execute("SELECT name FROM pg_cursors ORDER BY 1").fetchall())
+        """;
+
+    assertThat(runScript(script, cluster.getSqlUrl()))
+        .isEqualToIgnoringNewLines("(7,) [('earlier',), ('third',)]");
+  }
+
+  @Test
+  @ExpectedFailure(value = "N387", message = "C57014")
+  void startsTheStatementTimeoutOfAPortalAtItsFirstExecute() {
+    String script =
+        """
+        import time
+        run_query("BEGIN; SET LOCAL statement_timeout = '3s'"); parse_statement('SELECT 1'); bind_portal(); send_sync()
+        time.sleep(4)
+        execute_portal(); send_sync()
+        """;
+
+    assertThat(runScript(script, cluster.getSqlUrl())).doesNotContain("b'E'").contains("SELECT 1");
   }
 
   private static String runScript(String script, String url) {

@@ -31,6 +31,9 @@ final class PortalRegistry {
 
   private long savepointDepth;
 
+  /** The last cursor that was declared in the current transaction after it had failed. */
+  private @Nullable Portal failedBlockCursor;
+
   /** What a portal survives. */
   private enum Lifetime {
     /** From a Bind message: ends with its result, its failure or the transaction. */
@@ -110,6 +113,7 @@ final class PortalRegistry {
                 : entry);
     closeMatching((_, entry) -> entry.lifetime() != Lifetime.SESSION);
     savepointDepth = 0;
+    failedBlockCursor = null;
   }
 
   /** The portals of a released savepoint pass to the enclosing one. */
@@ -169,6 +173,12 @@ final class PortalRegistry {
       PortalCommand.DeclareCursor declare,
       SqlSession.Statement statement,
       List<@Nullable Object> parameters) {
+    boolean isInFailedBlock = session.hasFailedTransaction();
+    if (isInFailedBlock) {
+      // psycopg sends no CLOSE in a failed block, where PostgreSQL refuses every statement.
+      closeMatching(
+          (name, entry) -> name.equals(declare.name()) || entry.portal().equals(failedBlockCursor));
+    }
     checkNewName(declare.name());
     SqlSession.Statement query =
         new LocalStatement(
@@ -182,6 +192,7 @@ final class PortalRegistry {
             session.getTimeZone(),
             releaseExecutor);
     portal.startQuery();
+    failedBlockCursor = isInFailedBlock ? portal : null;
     entries.put(
         declare.name(),
         new Entry(
