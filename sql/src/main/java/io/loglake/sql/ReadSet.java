@@ -2,6 +2,8 @@ package io.loglake.sql;
 
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.sql.binder.ViewDefinition;
@@ -23,6 +25,22 @@ final class ReadSet {
   /** What each name stood for when IF EXISTS or IF NOT EXISTS skipped a statement on it. */
   private final Map<String, String> skippedTargetsByName = new HashMap<>();
 
+  private boolean hasListedRelations;
+  private boolean hasReadRejectedRecords;
+
+  /** Records a read that depends on which tables and views exist, or on their definitions. */
+  void recordRelationListing() {
+    hasListedRelations = true;
+  }
+
+  void recordRejectedRecordsRead() {
+    hasReadRejectedRecords = true;
+  }
+
+  boolean hasReadRejectedRecords() {
+    return hasReadRejectedRecords;
+  }
+
   void addSkippedTarget(CatalogSnapshot snapshot, String name) {
     skippedTargetsByName.putIfAbsent(
         name, describeRelation(snapshot.createValidationBatch(), name));
@@ -43,6 +61,8 @@ final class ReadSet {
   }
 
   void addAll(ReadSet later) {
+    hasListedRelations |= later.hasListedRelations;
+    hasReadRejectedRecords |= later.hasReadRejectedRecords;
     tableIds.addAll(later.tableIds);
     later.tableIdsByName.forEach(tableIdsByName::putIfAbsent);
     later.viewsById.forEach(viewsById::putIfAbsent);
@@ -65,6 +85,23 @@ final class ReadSet {
     return batch.findTable(name).map(table -> table.tableId() + "/" + table.schema())
         + "/"
         + ViewDirectory.findView(batch, name).map(ViewDefinition::viewId);
+  }
+
+  /**
+   * Throws if the transaction has listed the tables and views of {@code snapshot}, and {@code
+   * batch} has other ones. {@code batch} must have none of the transaction's DDL.
+   */
+  void checkSameRelations(CatalogSnapshot snapshot, DefinitionBatch batch) {
+    if (!hasListedRelations) {
+      return;
+    }
+    DefinitionBatch listed = snapshot.createValidationBatch();
+    if (!listed.listTables().equals(batch.listTables())
+        || !ViewDirectory.listViews(listed).equals(ViewDirectory.listViews(batch))) {
+      throw new LogLakeException(
+          ErrorCode.SERIALIZATION_FAILURE,
+          "Another session changed a table or view definition after the transaction read the system catalogs; retry the transaction");
+    }
   }
 
   /**

@@ -105,6 +105,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   }
 
   List<TableSnapshot> listReadableTables() {
+    reads.recordRelationListing();
     return getSnapshot().getTables().stream()
         .filter(table -> canReadTable(table.getDefinition().tableId()))
         .toList();
@@ -119,7 +120,16 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     return tables;
   }
 
+  /** As {@link #readTableContents}, for a read of the tables' rejected records. */
+  List<TableSnapshot> readRejectedRecordTables() {
+    if (pinnedSnapshotId.isEmpty()) {
+      reads.recordRejectedRecordsRead();
+    }
+    return readTableContents();
+  }
+
   List<ViewDefinition> listReadableViews() {
+    reads.recordRelationListing();
     return listViews().stream().filter(view -> canReadView(view.viewId())).toList();
   }
 
@@ -137,6 +147,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
 
   @Override
   public Optional<Long> findRelationOid(String name) {
+    reads.recordRelationListing();
     return getSnapshot()
         .findTable(name)
         .map(table -> CatalogTables.computeOid(table.getDefinition().tableId()))

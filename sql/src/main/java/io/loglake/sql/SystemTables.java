@@ -178,7 +178,7 @@ final class SystemTables {
                 indexes ->
                     new RejectedRecordStream(
                         objectStore,
-                        environment.readTableContents().stream()
+                        environment.readRejectedRecordTables().stream()
                             .map(table -> ReplayCheck.requireComplete(environment, table))
                             .toList(),
                         indexes,

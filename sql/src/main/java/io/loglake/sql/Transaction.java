@@ -468,6 +468,7 @@ final class Transaction {
     deletionSnapshotIdsByTableId.forEach(batch::requireUnchanged);
     if (parameters.getValue("transaction_isolation").equals("serializable")) {
       reads.checkSameDefinitions(batch);
+      reads.checkSameRelations(firstSnapshot, batch);
       reads.getTableIds().forEach(tableId -> batch.requireUnchanged(tableId, snapshotId));
     }
     List<Long> existingTableIds =
@@ -477,12 +478,14 @@ final class Transaction {
     builder.accept(batch);
     // A transaction that copies a table and then empties it must not remove rows that it never saw.
     existingTableIds.stream()
-        .filter(
-            tableId ->
-                batch.findTable(tableId).isEmpty()
-                    || (tableIdsReadBeforeTruncation.contains(tableId)
-                        && changes.truncatesTable(tableId)))
+        .filter(tableId -> batch.findTable(tableId).isEmpty() || truncatesReadRecords(tableId))
         .forEach(tableId -> batch.requireNoAppends(tableId, snapshotId));
+  }
+
+  /** Unlike a table, {@code system.rejected_records} shows stored records after a TRUNCATE too. */
+  private boolean truncatesReadRecords(long tableId) {
+    return changes.truncatesTable(tableId)
+        && (tableIdsReadBeforeTruncation.contains(tableId) || reads.hasReadRejectedRecords());
   }
 
   private void checkInBlock() {

@@ -56,6 +56,10 @@ final class TransactionBindingTest {
           BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 | DROP TABLE t | CREATE TABLE IF NOT EXISTS t AS SELECT 1
           BEGIN ISOLATION LEVEL SERIALIZABLE; DROP TABLE IF EXISTS n | CREATE TABLE n AS TABLE t | INSERT INTO t VALUES (1); COMMIT
           BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO t TABLE v | CREATE OR REPLACE VIEW v AS SELECT 2 AS n | COMMIT
+          BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE information_schema.tables | CREATE TABLE n AS TABLE t | INSERT INTO t VALUES (1); COMMIT
+          BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE information_schema.columns | ALTER TABLE u ADD COLUMN c TEXT | INSERT INTO t VALUES (1); COMMIT
+          BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE information_schema.views | DROP VIEW v | INSERT INTO t VALUES (1); COMMIT
+          BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT to_regclass('n') | CREATE TABLE n AS TABLE t | INSERT INTO t VALUES (1); COMMIT
           """)
   void failsIfANameStandsForSomethingElse(
       String earlierSql, String concurrentSql, String laterSql) {
@@ -71,6 +75,25 @@ final class TransactionBindingTest {
   void commitsATruncationIfItReadOnlyItsOwnRows() {
     executeScript(session, "BEGIN ISOLATION LEVEL REPEATABLE READ; TRUNCATE t; TABLE t");
     fixture.queryRows("ALTER TABLE t SET (retention = '30d')");
+
+    assertThat(session.prepareStatement("COMMIT", List.of()).execute(List.of()).command())
+        .isEqualTo("COMMIT");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SERIALIZABLE | INSERT INTO u VALUES (1)
+          REPEATABLE READ | CREATE TABLE other (a INTEGER)
+          """)
+  void commitsItsOwnDefinitionsAfterListingRelations(String level, String concurrentSql) {
+    executeScript(
+        session,
+        "BEGIN ISOLATION LEVEL %s; TABLE information_schema.columns; CREATE TABLE n (a INTEGER); DROP VIEW v; INSERT INTO t VALUES (1)"
+            .formatted(level));
+    fixture.queryRows(concurrentSql);
 
     assertThat(session.prepareStatement("COMMIT", List.of()).execute(List.of()).command())
         .isEqualTo("COMMIT");

@@ -128,6 +128,30 @@ final class OwnChangesTest {
     assertThat(listIds(table + "_copy")).containsExactly("1", "2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"rejects_a, SERIALIZABLE", "rejects_b, REPEATABLE READ"})
+  void keepsRejectedRecordsThatArriveAfterACopyThatFollowsTheTruncation(String table, String level)
+      throws SQLException {
+    cluster.execute("CREATE TABLE %s (id BIGINT) WITH (kafka_partitions = '1')".formatted(table));
+    cluster.execute("CREATE TABLE %s_copy (id BIGINT) WITH (source = 'none')".formatted(table));
+    cluster.produce(table, List.of("first", "{\"id\": 1}"));
+    cluster.waitForRowCount(table, 1);
+    String move =
+        "BEGIN ISOLATION LEVEL %1$s; TRUNCATE %2$s; INSERT INTO %2$s_copy SELECT source_offset FROM system.rejected_records WHERE table_name = '%2$s'"
+            .formatted(level, table);
+    executeUpdate(move);
+    cluster.produce(table, List.of("second", "{\"id\": 2}"));
+    cluster.waitForRowCount(table, 2);
+
+    assertThat(StatementResult.executeStatement(connection, "COMMIT").sqlState())
+        .isEqualTo("40001");
+    assertThat(
+            cluster.queryRows(
+                "SELECT source_offset FROM system.rejected_records WHERE table_name = '%s' ORDER BY 1"
+                    .formatted(table)))
+        .containsExactly("0", "2");
+  }
+
   @Test
   void hidesOnlyTheDeletedOneOfTwoRowsWithTheSameOffset() throws Exception {
     long timestampMillis = System.currentTimeMillis();
