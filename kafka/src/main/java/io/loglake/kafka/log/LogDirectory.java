@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -53,8 +52,6 @@ public final class LogDirectory {
   static final String RECOVERY_POINT_FILE = "recovery-point-offset-checkpoint";
 
   private static final RpcMethod GET_LOG_END = new RpcMethod("kafka.get_log_end", false);
-  private static final RpcMethod READ_METADATA_LOG = new RpcMethod("kafka.read_metadata_log", true);
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration LOG_END_TIMEOUT = Duration.ofSeconds(15);
   private static final String CLEAN_SHUTDOWN_FILE = ".kafka_cleanshutdown";
   private static final String HIGH_WATERMARK_FILE = "replication-offset-checkpoint";
@@ -65,6 +62,7 @@ public final class LogDirectory {
   private final Path path;
   private final Predicate<TopicPartition> isIncomplete;
   private final RpcClient rpcClient;
+  private final MetadataLogTransfer metadataTransfer;
 
   /** The ids with which Kafka's storage was formatted. */
   public record Identity(String clusterId, int brokerId) {}
@@ -115,8 +113,6 @@ public final class LogDirectory {
   /** A node whose disk belongs to another cluster than {@code clusterId} refuses the request. */
   private record LogEndRequest(String topic, int partition, @Nullable String clusterId) {}
 
-  private record FileSet(Map<String, byte[]> contentsByName) {}
-
   public LogDirectory(
       Path path, Predicate<TopicPartition> isIncomplete, RpcServer rpcServer, RpcClient rpcClient) {
     this.path = path;
@@ -127,8 +123,8 @@ public final class LogDirectory {
         request ->
             readAsynchronously(
                 () -> Json.encode(answerRequest(Json.decode(request, LogEndRequest.class)))));
-    rpcServer.registerHandler(
-        READ_METADATA_LOG, _ -> readAsynchronously(() -> Json.encode(readMetadataLog())));
+    metadataTransfer =
+        new MetadataLogTransfer(path.resolve(METADATA_PARTITION), rpcServer, rpcClient);
   }
 
   private LogEnd answerRequest(LogEndRequest request) throws IOException {
@@ -346,7 +342,12 @@ public final class LogDirectory {
 
   /** Replaces the local metadata log by that of {@code leader}. Kafka must not be running. */
   void copyMetadataLog(KafkaRegistry.Broker leader) throws IOException {
-    replaceMetadataLog(fetchMetadataLog(leader));
+    MetadataLogReplacement.replaceLog(
+        path.resolve(METADATA_PARTITION),
+        copy -> {
+          metadataTransfer.fetchLog(leader, copy);
+          return true;
+        });
   }
 
   /** As {@link #copyMetadataLog}, from the peer whose intact batches end last, if any is ahead. */
@@ -357,24 +358,14 @@ public final class LogDirectory {
             .toList()) {
       LogEnd localEnd = readLogEnd(Topic.CLUSTER_METADATA_TOPIC_PARTITION);
       if (LogEnd.ORDER.compare(peer.getValue(), localEnd) > 0) {
-        FileSet files = fetchMetadataLog(peer.getKey());
-        if (LogEnd.ORDER.compare(MetadataSegments.findValidEnd(files.contentsByName()), localEnd)
-            > 0) {
-          replaceMetadataLog(files);
-        }
+        MetadataLogReplacement.replaceLog(
+            path.resolve(METADATA_PARTITION),
+            copy -> {
+              metadataTransfer.fetchLog(peer.getKey(), copy);
+              return LogEnd.ORDER.compare(MetadataSegments.findValidEnd(copy), localEnd) > 0;
+            });
       }
     }
-  }
-
-  private FileSet fetchMetadataLog(KafkaRegistry.Broker peer) {
-    return Json.decode(
-        Futures.await(
-            rpcClient.call(peer.rpcAddress(), READ_METADATA_LOG, new byte[0], CALL_TIMEOUT)),
-        FileSet.class);
-  }
-
-  private void replaceMetadataLog(FileSet files) throws IOException {
-    MetadataLogReplacement.replaceLog(path.resolve(METADATA_PARTITION), files.contentsByName());
   }
 
   /**
@@ -383,22 +374,6 @@ public final class LogDirectory {
   public void requireLogRecovery() throws IOException {
     markAsCrashed();
     Files.deleteIfExists(path.resolve(RECOVERY_POINT_FILE));
-  }
-
-  /** Kafka rebuilds indexes, and truncates a batch that was copied in part. */
-  private FileSet readMetadataLog() {
-    Map<String, byte[]> contents = new TreeMap<>();
-    try {
-      for (Path file :
-          SegmentFiles.listFiles(
-              path.resolve(METADATA_PARTITION),
-              "\\d+\\.log|[\\d-]+\\.checkpoint|quorum-state|partition\\.metadata")) {
-        contents.put(file.getFileName().toString(), Files.readAllBytes(file));
-      }
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-    return new FileSet(contents);
   }
 
   public LogEnd readLogEnd(TopicPartition partition) {

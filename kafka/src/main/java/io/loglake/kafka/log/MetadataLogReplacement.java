@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.common.utils.Utils;
@@ -21,13 +20,18 @@ final class MetadataLogReplacement {
   private static final Comparator<ElectionState> ELECTION_ORDER =
       Comparator.comparingInt(ElectionState::epoch).thenComparing(ElectionState::hasVoted);
 
+  interface CopyWriter {
+    /** Writes and syncs the files in {@code copy}. Returns whether they are to replace the log. */
+    boolean writeCopy(Path copy) throws IOException;
+  }
+
   private MetadataLogReplacement() {}
 
   /**
    * A failed write leaves the local log unchanged. The local election state stays unless the other
    * node's is later, because a controller that forgot its vote could vote twice in one epoch.
    */
-  static void replaceLog(Path directory, Map<String, byte[]> contentsByName) throws IOException {
+  static void replaceLog(Path directory, CopyWriter writer) throws IOException {
     // Kafka takes every directory beside the metadata log for a partition.
     Path logDirectory = Objects.requireNonNull(directory.getParent());
     Path workDirectory = logDirectory.resolveSibling("metadata-replacement");
@@ -35,8 +39,8 @@ final class MetadataLogReplacement {
     Utils.delete(copy.toFile());
     try {
       Files.createDirectories(copy);
-      for (Map.Entry<String, byte[]> file : contentsByName.entrySet()) {
-        DurableFiles.writeFile(copy.resolve(Path.of(file.getKey()).getFileName()), file.getValue());
+      if (!writer.writeCopy(copy)) {
+        return;
       }
       Path previous = workDirectory.resolve("previous");
       // A crash between the two renames leaves the local files in the previous directory.

@@ -1,12 +1,12 @@
 package io.loglake.kafka.log;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
@@ -122,21 +122,21 @@ final class MetadataSegments {
         .toList();
   }
 
-  /** Returns the end that a log of these files has once Kafka has loaded it. */
-  static LogDirectory.LogEnd findValidEnd(Map<String, byte[]> contentsByName) {
+  /** Returns the end that the log in {@code directory} has once Kafka has loaded it. */
+  static LogDirectory.LogEnd findValidEnd(Path directory) throws IOException {
     int leaderEpoch = -1;
     long nextOffset = 0;
     try {
-      for (Map.Entry<String, byte[]> file : new TreeMap<>(contentsByName).entrySet()) {
-        if (!file.getKey().endsWith(".log")) {
-          continue;
-        }
-        nextOffset = SegmentFiles.getBaseOffset(Path.of(file.getKey()));
-        for (var batch :
-            MemoryRecords.readableRecords(ByteBuffer.wrap(file.getValue())).batches()) {
-          batch.ensureValid();
-          leaderEpoch = batch.partitionLeaderEpoch();
-          nextOffset = batch.nextOffset();
+      for (Path segment : SegmentFiles.listSegments(directory)) {
+        nextOffset = SegmentFiles.getBaseOffset(segment);
+        try (FileChannel channel = FileChannel.open(segment);
+            Arena arena = Arena.ofConfined()) {
+          var content = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+          for (var batch : MemoryRecords.readableRecords(content.asByteBuffer()).batches()) {
+            batch.ensureValid();
+            leaderEpoch = batch.partitionLeaderEpoch();
+            nextOffset = batch.nextOffset();
+          }
         }
       }
     } catch (CorruptRecordException exception) {

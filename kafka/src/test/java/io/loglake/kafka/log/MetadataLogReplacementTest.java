@@ -38,8 +38,7 @@ class MetadataLogReplacementTest {
     writeVote(logPath.resolve(STATE_NAME), 5, 1);
     byte[] peerState = writeVote(directory.resolve(STATE_NAME), peerEpoch, 2);
 
-    MetadataLogReplacement.replaceLog(
-        logPath, Map.of(SEGMENT_NAME, new byte[] {1, 2}, STATE_NAME, peerState));
+    replaceLog(Map.of(SEGMENT_NAME, new byte[] {1, 2}, STATE_NAME, peerState));
 
     assertThat(logPath.resolve(SEGMENT_NAME)).hasBinaryContent(new byte[] {1, 2});
     assertThat(logPath.resolve(STATE_NAME))
@@ -51,11 +50,21 @@ class MetadataLogReplacementTest {
   void keepsTheLocalLogIfAWriteFails() {
     String tooLongName = "0".repeat(1000);
 
-    assertThatThrownBy(
-            () -> MetadataLogReplacement.replaceLog(logPath, Map.of(tooLongName, new byte[0])))
+    assertThatThrownBy(() -> replaceLog(Map.of(tooLongName, new byte[0])))
         .isInstanceOf(IOException.class);
 
     assertThat(logPath.resolve(SEGMENT_NAME)).hasBinaryContent(new byte[] {1});
+  }
+
+  private void replaceLog(Map<String, byte[]> contentsByName) throws IOException {
+    MetadataLogReplacement.replaceLog(
+        logPath,
+        copy -> {
+          for (Map.Entry<String, byte[]> file : contentsByName.entrySet()) {
+            Files.write(copy.resolve(file.getKey()), file.getValue());
+          }
+          return true;
+        });
   }
 
   /** Returns the content of {@code file}. */
