@@ -117,7 +117,15 @@ final class KafkaInstance implements AutoCloseable {
   /** Returns once the broker serves, which needs a controller majority. */
   void startBroker(BooleanSupplier hasSpaceForRecords) {
     broker.startup();
-    ((ProducerAuthorizer) broker.authorizerPlugin().get().get()).setSpaceCheck(hasSpaceForRecords);
+    ((ProducerAuthorizer) broker.authorizerPlugin().get().get())
+        .setSpaceCheck(
+            () -> {
+              boolean hasSpace = hasSpaceForRecords.getAsBoolean();
+              if (!hasSpace) {
+                broker.recordRefusedRequest();
+              }
+              return hasSpace;
+            });
     isBrokerRunning = true;
   }
 

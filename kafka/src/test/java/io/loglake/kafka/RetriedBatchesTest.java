@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
@@ -56,6 +57,8 @@ class RetriedBatchesTest {
 
   private static final Response OUT_OF_ORDER =
       new Response(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, -1);
+
+  private static final Response NOT_APPENDED = new Response(Errors.NOT_ENOUGH_REPLICAS, -1);
 
   private KafkaTestCluster cluster;
 
@@ -104,6 +107,46 @@ class RetriedBatchesTest {
     assertEquals(OUT_OF_ORDER, produceBatch(2, 0, 0, 2), "another producer");
     assertEquals(new Response(Errors.NONE, 22), produceBatch(1, 1, 0, 1));
     assertEquals(OUT_OF_ORDER, produceBatch(1, 1, 2, 2), "another epoch");
+  }
+
+  /** The batch with sequence number 0 got a retriable error, for example from an earlier leader. */
+  @Test
+  void storesNoBatchBeforeTheFirstOfANewProducer() throws IOException {
+    produceBatch(2, 0, 0, 1);
+
+    assertEquals(-1, sendBatch(createBatch(1, 0, 1, 1)).baseOffset(), "the overtaking batch");
+    assertEquals(NOT_APPENDED, sendBatch(createBatch(1, 0, 2, 1)));
+    for (int sequence = 0; sequence < 3; sequence++) {
+      assertEquals(
+          new Response(Errors.NONE, sequence + 1), sendBatch(createBatch(1, 0, sequence, 1)));
+    }
+  }
+
+  @Test
+  void refusesALaterBatchAgainIfTheRetryOfTheFirstMetAFullDisk() throws IOException {
+    produceBatch(2, 0, 0, 1);
+    assertEquals(NOT_APPENDED, sendBatch(createBatch(1, 0, 1, 1)));
+    KafkaTestCluster.TestDisk disk = cluster.getNode(1).disk();
+    LongSupplier usableBytes = disk.usableBytes;
+    // Below the reserve of 1 GiB, but above the half at which Kafka stops.
+    disk.usableBytes = () -> 900 << 20;
+    assertEquals(Errors.KAFKA_STORAGE_ERROR, sendBatch(createBatch(1, 0, 0, 1)).error());
+    disk.usableBytes = usableBytes;
+
+    assertEquals(-1, sendBatch(createBatch(1, 0, 1, 1)).baseOffset());
+    assertEquals(new Response(Errors.NONE, 1), produceBatch(1, 0, 0, 1));
+  }
+
+  @Test
+  void acceptsAForgottenProducerFromItsFirstRetry() throws IOException {
+    produceBatch(2, 0, 0, 1);
+
+    assertEquals(NOT_APPENDED, sendBatch(createBatch(1, 0, 6, 1)));
+    assertEquals(NOT_APPENDED, sendBatch(createBatch(1, 0, 7, 1)));
+    for (int sequence = 5; sequence < 8; sequence++) {
+      assertEquals(
+          new Response(Errors.NONE, sequence - 4), sendBatch(createBatch(1, 0, sequence, 1)));
+    }
   }
 
   @ParameterizedTest(name = "restarts={0}")

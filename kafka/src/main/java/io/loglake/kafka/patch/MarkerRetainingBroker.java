@@ -43,6 +43,13 @@ public final class MarkerRetainingBroker extends BrokerServer {
     return hasFailed;
   }
 
+  /** Reports a produce request that is refused before the replica manager sees its batches. */
+  public void recordRefusedRequest() {
+    if (validatingManager instanceof ValidatingReplicaManager manager) {
+      manager.recordRefusedRequest();
+    }
+  }
+
   /** Kafka reports a log that it could not load as a failure of the directory, asynchronously. */
   boolean canOpenLogs() {
     return !hasFailed && !logDirFailureChannel().hasOfflineLogDir(config().metadataLogDir());

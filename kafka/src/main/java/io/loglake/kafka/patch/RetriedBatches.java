@@ -164,7 +164,7 @@ final class RetriedBatches {
   }
 
   /** Sequence numbers have 31 bits and wrap around. */
-  private static boolean isBefore(int sequence, int otherSequence) {
+  static boolean isBefore(int sequence, int otherSequence) {
     return ((sequence - otherSequence) << 1) < 0;
   }
 
@@ -178,8 +178,12 @@ final class RetriedBatches {
 
   /** Omits the offsets, which belong to no accepted batch. */
   static LogAppendResult replaceError(LogAppendResult result, Errors error) {
+    return createRefusal(error, result.logAppendSummary().logStartOffset());
+  }
+
+  static LogAppendResult createRefusal(Errors error, long logStartOffset) {
     return new LogAppendResult(
-        createSummary(-1, -1, RecordBatch.NO_TIMESTAMP, result.logAppendSummary().logStartOffset()),
+        createSummary(-1, -1, RecordBatch.NO_TIMESTAMP, logStartOffset),
         Optional.of(error.exception()),
         false);
   }

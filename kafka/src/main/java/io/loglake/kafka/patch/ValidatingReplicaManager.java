@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -68,6 +69,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
   private final StampedLock repairLock = new StampedLock();
 
   private final RetriedBatches retriedBatches = new RetriedBatches();
+  private final UnknownProducers unknownProducers = new UnknownProducers();
   private final MarkerRetainingBroker broker;
   private final LogWitness witness;
   private final LogValidator logValidator;
@@ -118,7 +120,10 @@ public final class ValidatingReplicaManager extends ReplicaManager {
     return new WitnessFetcherManager(this, metrics, time, quota, witness);
   }
 
-  /** Lets {@link RetriedBatches} correct the results of clients' batches. */
+  /**
+   * Lets {@link UnknownProducers} refuse clients' batches, and {@link RetriedBatches} correct the
+   * results of the others.
+   */
   @Override
   public scala.collection.Map<TopicIdPartition, LogAppendResult> appendRecordsToLeader(
       short requiredAcks,
@@ -129,6 +134,17 @@ public final class ValidatingReplicaManager extends ReplicaManager {
       ActionQueue actionQueue,
       scala.collection.Map<TopicPartition, VerificationGuard> verificationGuards,
       short transactionVersion) {
+    Set<TopicIdPartition> refusedNames = new HashSet<>();
+    Map<TopicIdPartition, MemoryRecords> admittedRecords = new HashMap<>();
+    CollectionConverters.asJava(records)
+        .forEach(
+            (name, batches) -> {
+              if (origin == AppendOrigin.CLIENT && shouldRefuseRecords(name, batches)) {
+                refusedNames.add(name);
+              } else {
+                admittedRecords.put(name, batches);
+              }
+            });
     Map<TopicIdPartition, LogAppendResult> results =
         new HashMap<>(
             CollectionConverters.asJava(
@@ -136,7 +152,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
                     requiredAcks,
                     allowsInternalTopics,
                     origin,
-                    records,
+                    CollectionConverters.asScala(admittedRecords),
                     requestLocal,
                     actionQueue,
                     verificationGuards,
@@ -144,7 +160,22 @@ public final class ValidatingReplicaManager extends ReplicaManager {
     if (origin == AppendOrigin.CLIENT) {
       results.replaceAll((name, result) -> correctResult(name, records.apply(name), result));
     }
+    for (TopicIdPartition name : refusedNames) {
+      // Producers retry this error, and know that the batch was not appended.
+      results.put(name, RetriedBatches.createRefusal(Errors.NOT_ENOUGH_REPLICAS, -1));
+    }
     return CollectionConverters.asScala(results);
+  }
+
+  void recordRefusedRequest() {
+    unknownProducers.clearRefusals();
+  }
+
+  private boolean shouldRefuseRecords(TopicIdPartition name, MemoryRecords records) {
+    Option<UnifiedLog> log =
+        onlinePartition(name.topicPartition()).flatMap(Partition::leaderLogIfLocal);
+    return records.firstBatch() instanceof RecordBatch batch
+        && unknownProducers.shouldRefuseBatch(name, log.isDefined() ? log.get() : null, batch);
   }
 
   private LogAppendResult correctResult(
