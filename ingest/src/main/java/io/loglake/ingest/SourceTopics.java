@@ -208,6 +208,14 @@ public final class SourceTopics implements AutoCloseable {
   }
 
   /**
+   * Returns whether the catalog's Kafka cluster, and not only a node of another, lacks the topic.
+   */
+  public boolean isTopicMissing(String name) {
+    waitForRegisteredCluster();
+    return findTopic(name).isEmpty();
+  }
+
+  /**
    * After a restore, bundled nodes of another cluster either register it or discard it. They can
    * discard it only while it has no record.
    */

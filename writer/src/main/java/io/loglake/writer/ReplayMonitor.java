@@ -59,6 +59,11 @@ final class ReplayMonitor {
     if (!SourceTopics.hasTopic(table)) {
       return true;
     }
+    // A deleted topic stops the table. That of a table without positions is created again.
+    if (!table.getSourcePositions().isEmpty()
+        && topics.isTopicMissing(SourceTopics.getTopicName(table.getDefinition()))) {
+      return true;
+    }
     EndOffsets end =
         endOffsetsByReplay.computeIfAbsent(replay, _ -> fetchEndOffsets(table).orElse(null));
     if (end == null) {

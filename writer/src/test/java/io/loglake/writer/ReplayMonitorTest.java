@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.ReplayProgress;
+import io.loglake.core.Futures;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.ingest.StoppedPartition;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,6 +66,24 @@ class ReplayMonitorTest {
           monitor.updateReplays();
           return !getReplay(tableId).isPending();
         });
+  }
+
+  @Test
+  void doesNotWaitForADeletedTopic() {
+    long tableId = createPendingTable("deleted", 1);
+    String topicId = cluster.topics.findTopic("deleted").orElseThrow().topicId();
+    cluster.catalog.resetSourcePositions(
+        tableId, Map.of(), Map.of(0, new SourcePosition(topicId, 0, 0)));
+    var monitor = new ReplayMonitor(cluster.catalog, cluster.topics);
+    monitor.updateReplays();
+    assertThat(getReplay(tableId).isPending()).isTrue();
+
+    Futures.await(cluster.topics.getAdmin().deleteTopics(List.of("deleted")).all());
+    TestCluster.waitUntil(
+        "the topic is deleted", () -> cluster.topics.findTopic("deleted").isEmpty());
+    monitor.updateReplays();
+
+    assertThat(getReplay(tableId).isPending()).isFalse();
   }
 
   private static long createPendingTable(String name, int partitionCount) {
