@@ -49,6 +49,16 @@ public record ReplayProgress(long tableId, long version, long completeSnapshotId
     }
   }
 
+  /** Throws {@code UNAVAILABLE} if writers may still read such records into {@code table}. */
+  public static void checkNotPending(DefinitionBatch batch, TableDefinition table) {
+    if (batch.findProperty(getKey(table.tableId())).filter(PENDING_VALUE::equals).isPresent()) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "Table %s cannot be changed until writers have read the records since the restored backup again; retry"
+              .formatted(table.name()));
+    }
+  }
+
   private static ReplayProgress parseProperty(Map.Entry<String, Catalog.Property> entry) {
     return new ReplayProgress(
         Long.parseLong(entry.getKey().substring(KEY_PREFIX.length())),

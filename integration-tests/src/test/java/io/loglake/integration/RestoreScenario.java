@@ -41,12 +41,8 @@ final class RestoreScenario {
               .orElseThrow();
       byte[] oldBackup = Futures.await(store.readObject(oldPath));
       cluster.execute("ALTER TABLE orders ADD COLUMN quantity BIGINT");
-      cluster.produce(
-          "orders",
-          IntStream.range(0, 1000)
-              .mapToObj("{\"id\": %1$d, \"quantity\": %1$d, \"price\": %1$d.5}"::formatted)
-              .toList());
-      assertCountsUpperHalf(cluster, "quantity");
+      produceOrders(cluster);
+      assertCountsUpperHalf(cluster, "quantity", 1000);
       for (String sql :
           List.of(
               "DROP USER removed",
@@ -63,7 +59,7 @@ final class RestoreScenario {
       Programs.runLogLake("catalog", "restore", "--dir", cluster.getDirectory().toString())
           .requireSuccess();
 
-      assertCountsUpperHalf(cluster, "quantity");
+      assertCountsUpperHalf(cluster, "quantity", 1000);
       tool.getCatalog().openLatestSnapshot().close();
       assertThat(tool.getCatalog().getProperties("user/")).containsOnlyKeys("user/reader");
       assertThat(
@@ -78,7 +74,8 @@ final class RestoreScenario {
       String copyPath = oldPath.replace(".backup", "copy.backup");
       Futures.await(store.writeObject(copyPath, oldBackup));
       tool.getCatalog().restoreBackup(copyPath);
-      cluster.execute("ALTER TABLE orders ADD COLUMN price DOUBLE PRECISION");
+      String addPrice = "ALTER TABLE orders ADD COLUMN price DOUBLE PRECISION";
+      assertThatThrownBy(() -> cluster.execute(addPrice)).hasMessageContaining("cannot be changed");
       assertThatThrownBy(() -> cluster.execute("DELETE FROM orders WHERE id < 500"))
           .hasMessageContaining("may lack rows");
       cluster.getLocalCluster().startNodes(List.of("writer-1"));
@@ -90,7 +87,12 @@ final class RestoreScenario {
               .until(() -> cluster.queryRows("SELECT count(*) FROM orders"), _ -> true);
       assertThat(firstAnswer).containsExactly("1000");
 
-      assertCountsUpperHalf(cluster, "price");
+      cluster.execute(addPrice);
+      // The cached values of quantity would match 500 rows.
+      assertThat(cluster.queryRows("SELECT count(*) FROM orders WHERE price >= 500"))
+          .containsExactly("0");
+      produceOrders(cluster);
+      assertCountsUpperHalf(cluster, "price", 2000);
     }
   }
 
@@ -127,10 +129,18 @@ final class RestoreScenario {
     }
   }
 
+  private static void produceOrders(TestCluster cluster) {
+    cluster.produce(
+        "orders",
+        IntStream.range(0, 1000)
+            .mapToObj("{\"id\": %1$d, \"quantity\": %1$d, \"price\": %1$d.5}"::formatted)
+            .toList());
+  }
+
   /** Repeated scans make the query node cache {@code column}. */
-  private static void assertCountsUpperHalf(TestCluster cluster, String column)
+  private static void assertCountsUpperHalf(TestCluster cluster, String column, int rowCount)
       throws SQLException {
-    cluster.waitForRowCount("orders", 1000);
+    cluster.waitForRowCount("orders", rowCount);
     for (int index = 0; index < 3; index++) {
       assertThat(cluster.queryRows("SELECT count(*) FROM orders WHERE %s >= 500".formatted(column)))
           .containsExactly("500");

@@ -235,6 +235,9 @@ final class DefinitionExecutor {
       Consumer<Consumer<IngestControl>> topicActionConsumer,
       Consumer<String> noticeConsumer) {
     ViewSchema views = new ViewSchema(service, batch);
+    if (definition.command() instanceof Command.AlterTable alter) {
+      ReplayCheck.checkAlteration(batch, alter);
+    }
     switch (definition.command()) {
       case Command.AlterTable alter
           when views.findView(alter.tableName()).orElse(null) instanceof ViewDefinition view -> {

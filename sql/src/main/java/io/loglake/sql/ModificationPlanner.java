@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.ReplayProgress;
 import io.loglake.catalog.TableDefinitions;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
@@ -89,6 +90,7 @@ final class ModificationPlanner {
 
   private TableWrite createTruncation(String tableName) {
     TableDefinition table = getTable(tableName, Command.WritePrivilege.TRUNCATE);
+    ReplayProgress.checkNotPending(environment.previewDefinitions(), table);
     transaction.recordTruncation(table.tableId());
     return TableWrite.createTruncation(table);
   }

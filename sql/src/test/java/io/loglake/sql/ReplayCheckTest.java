@@ -43,6 +43,35 @@ final class ReplayCheckTest {
     assertErrorCode(fixture.session, sql, ErrorCode.UNAVAILABLE);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE numbers",
+        "ALTER TABLE numbers ADD COLUMN added BIGINT",
+        "ALTER TABLE numbers DROP COLUMN code",
+        "ALTER TABLE numbers RENAME COLUMN code TO renamed",
+        "ALTER TABLE numbers ALTER COLUMN code TYPE TIMESTAMPTZ",
+        "ALTER TABLE numbers SET (round_decimals = 'true')"
+      })
+  void refusesAChangeThatWouldAffectTheReplayUntilItEnds(String sql) {
+    fixture.queryRows("CREATE TABLE numbers (id BIGINT, code TIMESTAMP) WITH (source = 'none')");
+    long createdSnapshotId;
+    try (CatalogSnapshot snapshot = fixture.catalog.openLatestSnapshot()) {
+      createdSnapshotId = snapshot.getSnapshotId();
+      recordRestore(snapshot, "numbers");
+    }
+
+    assertErrorCode(fixture.session, sql, ErrorCode.UNAVAILABLE);
+    fixture.queryRows("BEGIN");
+    assertErrorCode(fixture.session, sql, ErrorCode.UNAVAILABLE);
+    fixture.queryRows("ROLLBACK");
+
+    ReplayProgress.listAll(fixture.catalog)
+        .forEach(replay -> replay.recordCompletion(fixture.catalog, createdSnapshotId));
+    fixture.queryRows("BEGIN");
+    fixture.queryRows(sql);
+  }
+
   @Test
   void refusesAnEmptyTableAlsoBesideTheTransactionsOwnRows() {
     fixture.queryRows("CREATE TABLE numbers (id BIGINT) WITH (source = 'none')");
