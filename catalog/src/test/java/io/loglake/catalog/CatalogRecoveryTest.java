@@ -337,10 +337,15 @@ class CatalogRecoveryTest {
   @ValueSource(booleans = {false, true})
   void replacesDiskFromBeforeTheMembersWereEmptied(boolean isRebooted) throws IOException {
     try (var cluster = TestCluster.createWithShortTimeouts(directory, 3).startAll()) {
-      createTable(cluster.startClient("earlier"), "earlier");
+      // A node of the backup that registers in the new catalog would make it wait for a restore.
+      try (CatalogClient earlier = cluster.startClient("earlier")) {
+        createTable(earlier, "earlier");
+      }
       // The election raises the term above that of a new catalog.
       cluster.stopAll();
-      createTable(cluster.startAll().startClient("restarted"), "restarted");
+      try (CatalogClient restarted = cluster.startAll().startClient("restarted")) {
+        createTable(restarted, "restarted");
+      }
       waitUntil(() -> cluster.getSnapshotId(1) == 2);
       cluster.stopAll();
       cluster.copyDisk(1);

@@ -118,7 +118,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
     this.relay = new Relay(state);
     this.router = new MemberRouter(addresses, rpcClient);
     this.objectStore = objectStore;
-    this.emptiedCatalogCheck = new EmptiedCatalogCheck(state, objectStore);
+    this.emptiedCatalogCheck = new EmptiedCatalogCheck(state, self, objectStore);
     this.quorumReader = new QuorumReader(addresses, router);
     this.requestTimeout = context.settings().get(CatalogSettings.REQUEST_TIMEOUT);
     this.claimInterval = context.settings().get(CatalogSettings.CLAIM_INTERVAL);

@@ -10,6 +10,8 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ObjectStore;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a catalog whose disks were emptied from that of a new cluster, which may share a bucket
@@ -17,10 +19,13 @@ import java.util.function.Supplier;
  */
 final class EmptiedCatalogCheck {
   private final CatalogState state;
+  private final @Nullable NodeInfo self;
   private final Supplier<ObjectStore> objectStore;
   private final LoadingCache<String, List<NodeInfo>> nodesByBackupPath;
 
-  EmptiedCatalogCheck(CatalogState state, Supplier<ObjectStore> objectStore) {
+  EmptiedCatalogCheck(
+      CatalogState state, @Nullable NodeInfo self, Supplier<ObjectStore> objectStore) {
+    this.self = self;
     this.state = state;
     this.objectStore = objectStore;
     nodesByBackupPath =
@@ -36,11 +41,14 @@ final class EmptiedCatalogCheck {
 
   /** Throws {@code UNAVAILABLE} unless the store shows that {@code storageId} replaces no other. */
   void checkNewCluster(String storageId) {
+    // A statement can precede the heartbeat that registers this node.
+    List<NodeInfo> currentNodes =
+        Stream.concat(state.getNodes().stream(), Stream.ofNullable(self)).toList();
     for (String path :
         new CatalogBackups(objectStore.get()).findBackupsOfOtherCatalogs(storageId)) {
       List<NodeInfo> nodes = nodesByBackupPath.get(path);
-      if (CatalogBackups.shareNode(nodes, state.getNodes())
-          || CatalogBackups.shareDisk(nodes, state.getNodes())) {
+      if (CatalogBackups.shareNode(nodes, currentNodes)
+          || CatalogBackups.shareDisk(nodes, currentNodes)) {
         throw new LogLakeException(
             ErrorCode.UNAVAILABLE,
             "The catalog is empty, but the object store has a backup of this cluster; run `loglake catalog restore`."
