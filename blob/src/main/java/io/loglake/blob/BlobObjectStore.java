@@ -329,14 +329,16 @@ public final class BlobObjectStore implements ObjectStore {
   /** The size of an object whose replicas are all unreachable is 0. */
   @Override
   public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
-    return runBlocking(() -> listing.listAllObjects(prefix, Set.of(), 0));
+    return runBlocking(() -> listing.listAllObjects(prefix, Map.of(), 0));
   }
 
   @Override
   public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(
-      String prefix, Set<String> expectedNodeIds) {
+      String prefix, Map<String, String> expectedDiskIdsByNodeId) {
     return runBlocking(
-        () -> listing.listAllObjects(prefix, expectedNodeIds, StoreListing.MAX_ROLLED_BACK_DISKS));
+        () ->
+            listing.listAllObjects(
+                prefix, expectedDiskIdsByNodeId, StoreListing.MAX_ROLLED_BACK_DISKS));
   }
 
   @Override

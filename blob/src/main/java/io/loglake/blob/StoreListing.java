@@ -113,9 +113,10 @@ final class StoreListing {
    * Returns every object; throws {@code UNAVAILABLE} if one may be missing. Up to {@code
    * rolledBackCount} disks that are not known to be current count as lacking.
    */
-  List<ObjectInfo> listAllObjects(String prefix, Set<String> expectedNodeIds, int rolledBackCount)
+  List<ObjectInfo> listAllObjects(
+      String prefix, Map<String, String> expectedDiskIdsByNodeId, int rolledBackCount)
       throws InterruptedException {
-    return mergeLists(fetchCompleteLists(prefix, expectedNodeIds, rolledBackCount), true);
+    return mergeLists(fetchCompleteLists(prefix, expectedDiskIdsByNodeId, rolledBackCount), true);
   }
 
   /**
@@ -139,7 +140,8 @@ final class StoreListing {
   }
 
   private Map<String, ObjectList> fetchCompleteLists(
-      String prefix, Set<String> expectedNodeIds, int rolledBackCount) throws InterruptedException {
+      String prefix, Map<String, String> expectedDiskIdsByNodeId, int rolledBackCount)
+      throws InterruptedException {
     NodeResponses<ObjectList> responses =
         NodeResponses.collect(
             placement.getLiveNodes(),
@@ -147,12 +149,12 @@ final class StoreListing {
             // Other objects have no markers, and can have one replica after the loss of a node.
             lists ->
                 prefix.startsWith(ObjectStore.CATALOG_PREFIX)
-                    && findBlockingNodeIds(prefix, expectedNodeIds, rolledBackCount, lists)
+                    && findBlockingNodeIds(prefix, expectedDiskIdsByNodeId, rolledBackCount, lists)
                         .isEmpty()
                     && !lists.isEmpty(),
             GRACE_TIMEOUT);
     Set<String> blockingNodeIds =
-        findBlockingNodeIds(prefix, expectedNodeIds, rolledBackCount, responses.values());
+        findBlockingNodeIds(prefix, expectedDiskIdsByNodeId, rolledBackCount, responses.values());
     if (blockingNodeIds.isEmpty() && responses.values().isEmpty()) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,
@@ -176,16 +178,19 @@ final class StoreListing {
   /** Returns the nodes that {@code lists} lack, or none if the lists are complete without them. */
   private Set<String> findBlockingNodeIds(
       String prefix,
-      Set<String> expectedNodeIds,
+      Map<String, String> expectedDiskIdsByNodeId,
       int rolledBackCount,
       Map<String, ObjectList> lists) {
-    Set<String> nodeIds = collectNodeIds(expectedNodeIds, lists);
+    Set<String> nodeIds = collectNodeIds(expectedDiskIdsByNodeId.keySet(), lists);
     Set<String> lackingNodeIds = new TreeSet<>(nodeIds);
     boolean usesMarkers = areMarkersInUse(prefix, lists);
     lists.forEach(
         (nodeId, list) -> {
           DiskState state = list.getDiskState();
-          if (usesMarkers ? state.hasMarkers() : state.isCaughtUp()) {
+          // A blank disk that meets no peer in an emptied catalog reports that it has caught up.
+          String expectedDiskId = expectedDiskIdsByNodeId.getOrDefault(nodeId, "");
+          boolean isReplaced = !expectedDiskId.isEmpty() && !expectedDiskId.equals(state.diskId());
+          if (!isReplaced && (usesMarkers ? state.hasMarkers() : state.isCaughtUp())) {
             lackingNodeIds.remove(nodeId);
           }
         });

@@ -34,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -209,6 +210,10 @@ final class BlobCluster implements AutoCloseable {
   void deregisterNode(int index) {
     registeredNodes.remove(index);
     nodes = List.copyOf(registeredNodes.values());
+  }
+
+  Map<String, String> getDiskIdsByNodeId() {
+    return nodes.stream().collect(Collectors.toMap(NodeInfo::nodeId, NodeInfo::getBlobDiskId));
   }
 
   void waitUntilCaughtUp() {

@@ -295,15 +295,15 @@ class BlobRecoveryTest {
       Files.delete(cluster.getReplicaFile(node, ".disk-state"));
     }
     cluster.emptyCatalog();
-    Set<String> nodeIds = Set.of("blob-0", "blob-1", "blob-2");
+    Map<String, String> diskIds = Map.of("blob-0", "", "blob-1", "", "blob-2", "");
 
     cluster.startNode(0);
     assertThatThrownBy(
-            () -> Futures.await(cluster.store.listObjectsFromQuorum("catalog-backups/", nodeIds)))
+            () -> Futures.await(cluster.store.listObjectsFromQuorum("catalog-backups/", diskIds)))
         .hasMessageContaining("[blob-1, blob-2]");
 
     cluster.startNode(1);
-    assertThat(Futures.await(cluster.store.listObjectsFromQuorum("catalog-backups/", nodeIds)))
+    assertThat(Futures.await(cluster.store.listObjectsFromQuorum("catalog-backups/", diskIds)))
         .hasSize(2);
   }
 

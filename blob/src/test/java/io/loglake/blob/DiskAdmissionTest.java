@@ -10,6 +10,7 @@ import com.google.common.primitives.Ints;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -17,7 +18,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
@@ -379,7 +379,7 @@ class DiskAdmissionTest {
     cluster.startNode(0);
     cluster.waitUntilReady();
     Supplier<List<ObjectInfo>> listing =
-        () -> Futures.await(cluster.store.listObjectsFromQuorum("catalog-backups/", Set.of()));
+        () -> Futures.await(cluster.store.listObjectsFromQuorum("catalog-backups/", Map.of()));
 
     if (isRolledBack) {
       assertThatThrownBy(listing::get).hasMessageContaining("[blob-1]");
@@ -387,6 +387,33 @@ class DiskAdmissionTest {
     }
 
     assertThat(listing.get()).extracting(ObjectInfo::path).contains(path);
+  }
+
+  /** A catalog that was rolled back with node 0 compares itself with this listing. */
+  @Test
+  @ExpectedFailure(value = "N383", message = "the listing of the claims")
+  void rolledBackDiskDoesNotHideAClaimAfterAReboot() throws Exception {
+    String path = "catalog-claims/2";
+    startWithObject(3);
+    cluster.commitObject("catalog-claims/1");
+    cluster.stopNodes(2);
+    cluster.commitObject(path);
+    cluster.stopNodes(0, 1);
+    cluster.catalog.requiredPaths.remove(path);
+    Files.delete(cluster.getReplicaFile(0, path));
+    Files.delete(cluster.getReplicaFile(0, path + BlobProtocol.MARKER_SUFFIX));
+    cluster.deleteWitnesses();
+    cluster.startNode(2);
+    cluster.startNode(0);
+
+    assertThat(
+            cluster
+                .store
+                .listObjectsFromQuorum("catalog-claims/")
+                .handle((objects, failure) -> failure != null || objects.size() == 2)
+                .join())
+        .as("the listing of the claims fails or has both")
+        .isTrue();
   }
 
   @Test

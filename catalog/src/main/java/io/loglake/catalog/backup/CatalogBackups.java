@@ -210,16 +210,17 @@ public final class CatalogBackups {
    * record which blob nodes exist.
    */
   void checkNewestBackup(String path, CatalogState.Image image) {
-    Set<String> blobNodeIds =
-        listBlobNodes(image).stream().map(NodeInfo::nodeId).collect(Collectors.toSet());
-    if (blobNodeIds.isEmpty()) {
+    Map<String, String> diskIdsByNodeId =
+        listBlobNodes(image).stream()
+            .collect(Collectors.toMap(NodeInfo::nodeId, NodeInfo::getBlobDiskId));
+    if (diskIdsByNodeId.isEmpty()) {
       return;
     }
     List<ObjectStore.ObjectInfo> objects;
     try {
       objects =
           Futures.await(
-              objectStore.listObjectsFromQuorum(getPrefix(parseStorageId(path)), blobNodeIds));
+              objectStore.listObjectsFromQuorum(getPrefix(parseStorageId(path)), diskIdsByNodeId));
     } catch (LogLakeException failure) {
       throw new LogLakeException(
           failure.getErrorCode(),

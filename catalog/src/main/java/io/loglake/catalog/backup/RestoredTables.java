@@ -106,7 +106,7 @@ public final class RestoredTables {
     var listing =
         options.partialTableNames().isEmpty()
             ? store.listObjects(prefix)
-            : store.listObjectsFromQuorum(prefix, Set.of());
+            : store.listObjectsFromQuorum(prefix, Map.of());
     Set<String> paths =
         Futures.await(listing).stream()
             .map(ObjectStore.ObjectInfo::path)

@@ -181,9 +181,9 @@ class CatalogRestorerTest {
   @Test
   void sharesNothingWithCatalogThatItReplaces() throws IOException {
     try (var cluster = startCluster()) {
-      CatalogClient client = cluster.startClient("client");
-      long tableId = createTable(client, "events");
+      long tableId = createTableFromClosedClient(cluster);
       emptyCatalog(cluster);
+      CatalogClient client = cluster.startClient("client");
       assertThat(createTable(client, "scratch")).isNotEqualTo(tableId);
       client.dropTable("scratch");
       var lateRequest =
@@ -210,9 +210,9 @@ class CatalogRestorerTest {
           }
         };
     try (var cluster = startCluster(store)) {
-      CatalogClient client = cluster.startClient("client");
-      long tableId = createTable(client, "events");
+      long tableId = createTableFromClosedClient(cluster);
       emptyCatalog(cluster);
+      CatalogClient client = cluster.startClient("client");
       createTable(client, "scratch");
       byte[] backupWithTable = store.readObject(findNewestBackup(cluster, client)).join();
       client.dropTable("scratch");
@@ -240,9 +240,10 @@ class CatalogRestorerTest {
         new ForwardingObjectStore(new MemoryObjectStore()) {
           @Override
           public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(
-              String prefix, Set<String> expectedNodeIds) {
+              String prefix, Map<String, String> expectedDiskIdsByNodeId) {
             return CompletableFuture.failedFuture(
-                new LogLakeException(ErrorCode.UNAVAILABLE, "nodeIds=" + expectedNodeIds));
+                new LogLakeException(
+                    ErrorCode.UNAVAILABLE, "nodeIds=" + expectedDiskIdsByNodeId.keySet()));
           }
         };
     try (var cluster = startCluster(store)) {
@@ -452,6 +453,13 @@ class CatalogRestorerTest {
     var cluster = new TestCluster(directory, 1, store);
     cluster.settings.put("catalog.claim_interval", "200ms");
     return cluster.startAll();
+  }
+
+  /** An emptied catalog takes statements only while no node of the backup runs. */
+  private static long createTableFromClosedClient(TestCluster cluster) {
+    try (CatalogClient client = cluster.startClient("earlier")) {
+      return createTable(client, "events");
+    }
   }
 
   private static void emptyCatalog(TestCluster cluster) throws IOException {

@@ -3,6 +3,7 @@ package io.loglake.core.storage;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -57,8 +58,8 @@ public abstract class ForwardingObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(
-      String prefix, Set<String> expectedNodeIds) {
-    return delegate.listObjectsFromQuorum(prefix, expectedNodeIds);
+      String prefix, Map<String, String> expectedDiskIdsByNodeId) {
+    return delegate.listObjectsFromQuorum(prefix, expectedDiskIdsByNodeId);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.loglake.core.storage;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -57,12 +58,13 @@ public interface ObjectStore {
   }
 
   /**
-   * As {@link #listObjectsFromQuorum(String)}, for a restore. A store of blob nodes also counts
-   * {@code expectedNodeIds} among its nodes, except those that it knows to be decommissioned, and
-   * allows for rolled-back disks.
+   * As {@link #listObjectsFromQuorum(String)}, for a restore. A store of blob nodes also counts the
+   * keys of {@code expectedDiskIdsByNodeId} among its nodes, except those that it knows to be
+   * decommissioned, and allows for rolled-back and replaced disks. An empty disk id matches every
+   * disk.
    */
   default CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(
-      String prefix, Set<String> expectedNodeIds) {
+      String prefix, Map<String, String> expectedDiskIdsByNodeId) {
     return listObjectsFromQuorum(prefix);
   }
 
