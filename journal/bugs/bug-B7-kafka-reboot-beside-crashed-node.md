@@ -19,3 +19,5 @@ The earlier plan blocked Raft's thread on the catalog. Refusing one peer's messa
 
 **Remainder.** If the second machine fails within about 12 s of the first, as in a power failure after which a controller stays away, no record exists and the node waits. Its disk and the third node's then look the same as after a rollback that
 lost metadata of the two failed nodes. `startsARebootedNodeWhileAnotherStaysDown` is the expected failure; it now deletes the record, so that its timing does not matter.
+
+**Retest** (independent model tester, Kafka). With one node down and others rebooted, records were accepted again within 32 s.

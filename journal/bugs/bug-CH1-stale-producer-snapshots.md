@@ -12,3 +12,5 @@ whose replay gives the same stale state. It also deletes the snapshots beyond th
 **Test.** `TrimmedLogRecoveryTest`, and both cases of the tester's script.
 
 **Cost.** As after Kafka's own full truncation, that replica does not know a producer until its next batch. A replica that already has the stale state keeps it until its disk is emptied.
+
+**Retest** (independent model tester, Kafka). A node that was away for 40 s under fast trimming returned well. That its log had been trimmed past was not confirmed.

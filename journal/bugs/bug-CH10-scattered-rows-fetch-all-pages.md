@@ -16,3 +16,5 @@ Any other read halves its rows until their pages have at most 4 MiB, and decodes
 **Not changed.** `StreamedColumn` still sizes its windows by the recorded width of a file's widest column. No failure was shown there.
 
 **Retest** (independent model tester). A lookup of 4,000 rows of 200 dictionary-encoded columns failed with `53200`, because codes were counted as their text. They now count as codes while a column stays encoded (`reservesRepeatedTextOnce`).
+With distinct values it still failed, because three copies of all columns were reserved. A column's parts are now freed once it is assembled, so only one column has copies (`reservesCopiesOfOnlyOneColumn`). A read whose values exceed the query's limit is still refused and not divided.
+60 concurrent readers ended no node, but the files' dictionaries are still reserved nowhere (N390).

@@ -11,3 +11,5 @@
 **Test.** `InsertionMemoryTest.reservesOmittedColumnsBeforeItCreatesThem`.
 
 **Cost.** Up to 2 MiB more is reserved while a statement inserts.
+
+**Retest** (independent model tester, memory). Inserts into 400 to 1,590 columns from up to 100 connections ended no node. Of eight large concurrent ones, four got `53000`, against one at 53112ab3 (one run each).

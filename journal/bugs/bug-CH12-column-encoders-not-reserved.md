@@ -11,3 +11,5 @@
 **Test.** `InsertionMemoryTest.reservesAnEncoderForEachColumnAtTheCommit`.
 
 **Cost.** A commit into 1,500 columns reserves 12 MiB. Of the 400 simultaneous inserts on a node of 4 GiB, about nine in ten get `53000` and must be retried.
+
+**Retest** (independent model tester, memory). Inserts into 400 to 1,590 columns from up to 100 connections ended no node. Of eight large concurrent ones, four got `53000`, against one at 53112ab3 (one run each).

@@ -11,3 +11,5 @@
 **Test.** `InsertionMemoryTest.readsUncommittedFilesInWindows`. In the reproduction, cursors past the 270th get `53000`.
 
 **Cost.** A read of uncommitted files takes a request for each window instead of one for each file.
+
+**Retest** (independent model tester, memory). About 30 kinds of statement on a transaction's own rows were right, and excess cursors got `53000`.

@@ -18,3 +18,5 @@ enough to be merged again, without end.
 which later merges join.
 
 **Remainder.** A task holds a decoded page of each input, up to 3 MiB for each of 128, which the format bounds but nothing reserves.
+
+**Retest** (independent model tester, memory). Merges of 1,500 sparse columns and a split of 45 days finished.

@@ -15,3 +15,5 @@ the counts of its last statement.
 `EndpointTest.throttlesMetadataDownloadsWhileStalledOnesFillTheBudget`.
 
 **Cost.** HTTP 429 or `503 SlowDown` past a limit. Stalled clients can keep others from the metrics until they are disconnected, after 5 minutes.
+
+**Retest** (independent model tester, memory). `/metrics` answered beside 400 stalled clients. Manifests were not tried.

@@ -14,3 +14,5 @@ Answering `DUPLICATE_SEQUENCE_NUMBER` without a search was rejected. Kafka accep
 **Test.** `RetriedBatchesTest.readsOnlyTheBatchesSinceThePossibleOriginal`. In the tester's script the eight refusals now take 0.01 s each.
 
 **Cost.** None measured.
+
+**Retest** (independent model tester, Kafka). No stall outside of faults, on short logs only.

@@ -11,3 +11,5 @@
 **Test.** `FailedRecoveryTest.startsAgainAfterTheMetadataQuorumFailedDuringAStart`. Its first version waited for a second start of a lone node, which rightly waits for a peer after a crash.
 
 **Cost.** None.
+
+**Retest** (independent model tester, Kafka). Full disks on one to three nodes lost no record, with only four partitions.

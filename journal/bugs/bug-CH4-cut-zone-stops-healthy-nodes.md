@@ -12,3 +12,5 @@ because only two of four peers reported them. A controller majority now suffices
 **Test.** `PartialCutTest`: `stopsNoHealthyNodeIfALargeZoneCannotOpenConnections`, `stopsALargeZoneThatAcceptsNoConnections`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, Kafka). Only the reproduction was run again, and passed.

@@ -20,3 +20,5 @@ With separate processes under load, four of five rebooted nodes made records que
 **Cost.** If such a broker is absent and both other replicas of a partition were rolled back unnoticed, its last records are lost; that is a fault on all three replicas.
 
 **Remainder.** A controller that fails together with the others and stays away still blocks the start, which is the rest of Kafka's B7. By reasoning, so does a power failure after two leader changes of one partition, if its followers had no time to truncate and the last leader appended nothing: the same disks result from a rollback.
+
+**Retest** (independent model tester, Kafka). After a cut and a reboot of two or three nodes, Kafka served within 35 s.

@@ -14,3 +14,5 @@ Cancellation takes a task out of its passes. The table is opened once, before th
 **Test.** `SharedScansTest`: `finishesOtherTasksWhileAStepFromBeforeTheSharingIsBlocked`, `finishesACanceledTaskWhoseStepsWaitForAPass`, and an assertion on the lock in every task's runner.
 
 **Cost.** A running task may join the passes one step later. Every scan task finds out at its start whether the cache protects its rows, and keeps that answer.
+
+**Retest** (independent model tester, memory). 965 answers of shared scans were right beside five cursors and 613 timeouts, the slowest in 4.5 s.

@@ -15,3 +15,5 @@ A cancellation check may yield the core, so `OutputBuffer` hashes with a context
 **Test.** `RepeatedArrayTest`. The reproduction answers in 0.4 to 3 s. On a real node, 24 variants with sorts, `DISTINCT`, `max`, casts and a second window answered, failed with `53200`, or stopped within seconds of their timeout.
 
 **Cost.** Grouping by such an array still takes time for each element of each row; it can now be canceled.
+
+**Retest** (independent model tester, memory). 19 statements on the arrays and strings of a hot key answered, were refused or timed out, and left the CPU idle.

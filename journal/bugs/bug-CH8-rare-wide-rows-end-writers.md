@@ -13,3 +13,5 @@ exceed that, it indexes half as many rows.
 **Test.** `MergeHeapTest` with `RARE_WIDE_ROWS` and `RARE_WIDE_PARTITION_VALUES`.
 
 **Cost.** A column that is given up has been decoded in part for nothing. Queries read it from the file's pages.
+
+**Retest** (independent model tester, memory). Rows of 300 KB, partition values of 100 KB and keys of 200 KB merged with right answers.

@@ -17,3 +17,5 @@ sizes that the catalog lacks for stored files, and two inputs may already be too
 
 **Cost.** One more request to each input of a task. A task above the limit encodes its rows twice and needs temporary space, which can exceed
 the size of its inputs. Tables with more than 32 text columns (256 at level 0) have smaller dictionaries, and may have larger files.
+
+**Retest** (independent model tester, memory). Tables of 120 and 200 text columns were right after merges, `DELETE`, `ADD COLUMN` and three writer kills. Whether a merge took two passes was not confirmed.

@@ -31,3 +31,5 @@ Six rounds of crashes under load, two of them of all nodes, lost and repeated no
 **Cost.** Each transactional append takes its log's lock once more. An application that meets the case repeats one transaction. If librdkafka has further batches in flight, it may get the fatal error instead.
 
 **Remainder, by reasoning.** A request of the aborted transaction that the network delays until the next one has begun is appended to that one. Only the protocol with an epoch for each transaction, which the Java client uses, excludes this.
+
+**Retest** (independent model tester, Kafka). Of 323,000 acknowledged records of Java and librdkafka producers under lost responses, aborts, kills and reboots, none was lost or repeated.

@@ -23,3 +23,5 @@ The same mistake was in LogLake's copy of a metadata log, which deleted the loca
 **Test.** `FailedRecoveryTest.keepsALogWhoseSnapshotCannotBeWritten`, for a partition and for the metadata log. It also fails if a new Kafka version moves the handler.
 
 **Cost.** While its disk stays too full for the recovery, a node serves nothing. Any other I/O error in the recovery, a lack of inodes included, ends the process with its other roles. Tests that load a log before they start a bundled node must install the patch first.
+
+**Retest** (independent model tester, Kafka). Full disks on one to three nodes lost no record, with only four partitions.

@@ -11,3 +11,5 @@
 **Test.** `MetadataLogReplacementTest`.
 
 **Cost.** The copy needs space for two metadata logs.
+
+**Retest** (independent model tester, Kafka). After a cut and a reboot of two or three nodes, Kafka served within 35 s.

@@ -25,3 +25,5 @@ Answering a gap with a retriable error might avoid the new epoch. That was not t
 **Test.** None in the repository, because no code changed.
 
 **Cost.** Without a timeout, a producer's queue fills during an outage and then blocks the application.
+
+**Retest** (independent model tester, Kafka). No duplicate in outages with `message.timeout.ms=0`, or in a retry of a trimmed batch. One record was repeated in a rolling restart with new producers.

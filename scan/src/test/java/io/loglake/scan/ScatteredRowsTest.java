@@ -78,6 +78,18 @@ class ScatteredRowsTest {
   }
 
   @Test
+  void reservesCopiesOfOnlyOneColumn() {
+    TableSchema schema = createSchema(40);
+    Plans plans = new Plans(schema);
+    PlanNode plan = plans.scan(List.of(plans.compare("user_id", "=", 0L)));
+    try (TestTable table = createTable(schema, createRows(schema, 1000, 1, 600))) {
+      assertThat(
+              table.execute(plan, table.getSnapshot(), ONE_SHARD, new SimpleQueryContext(32 << 20)))
+          .hasSize(1000);
+    }
+  }
+
+  @Test
   void reservesRepeatedTextOnce() {
     TableSchema schema = createSchema(40);
     List<DataType> types = schema.columns().stream().map(Column::type).toList();

@@ -45,6 +45,7 @@ public final class PendingValues implements AutoCloseable {
   private final List<List<ColumnVector>> partsByColumn = new ArrayList<>();
   private final List<ColumnSize> sizesByColumn = new ArrayList<>();
   private long decodedBytes;
+  private long maxColumnBytes;
 
   /** The bytes that the read-ahead has reserved, or empty if there is none. */
   private final CompletableFuture<Optional<Long>> reservation;
@@ -118,12 +119,13 @@ public final class PendingValues implements AutoCloseable {
       } else {
         readWindows(0, sortedRows.length);
       }
-      return IntStream.range(0, columns.size())
-          .mapToObj(
-              index ->
-                  VectorParts.gather(
-                      columns.get(index).type(), partsByColumn.get(index), positions))
-          .toList();
+      List<ColumnVector> vectors = new ArrayList<>();
+      for (int index = 0; index < columns.size(); index++) {
+        vectors.add(
+            VectorParts.gather(columns.get(index).type(), partsByColumn.get(index), positions));
+        partsByColumn.get(index).clear();
+      }
+      return vectors;
     } finally {
       context.setFetchedSize(0, 0);
       close();
@@ -160,7 +162,7 @@ public final class PendingValues implements AutoCloseable {
       readWindows(middle, end);
       return;
     }
-    context.setFetchedSize(pageBytes, decodedBytes);
+    reportSize(pageBytes);
     decodeParts(context.await(fetchPages(start, end)), pageBytes);
   }
 
@@ -171,10 +173,16 @@ public final class PendingValues implements AutoCloseable {
       for (FetchedRows part : parts) {
         ColumnVector values = decoder.decodePage(part, columns.get(index), new HashMap<>());
         decodedBytes += sizesByColumn.get(index).addPart(values);
-        context.setFetchedSize(pageBytes, decodedBytes);
+        maxColumnBytes = Math.max(maxColumnBytes, sizesByColumn.get(index).sizeBytes);
+        reportSize(pageBytes);
         partsByColumn.get(index).add(values);
       }
     }
+  }
+
+  /** One column at a time is also held concatenated and in the requested order. */
+  private void reportSize(long pageBytes) {
+    context.setFetchedSize(pageBytes, decodedBytes + 2 * maxColumnBytes);
   }
 
   private CompletableFuture<Long> measurePages(int start, int end) {

@@ -9,9 +9,6 @@ final class FetchMemory {
   /** More decoded values than this are no ordinary batch, and count toward the query's limit. */
   private static final long MAX_BATCH_BYTES = 16 << 20;
 
-  /** The decoded parts, their concatenation, and the values in the requested order. */
-  private static final int VALUE_COPY_COUNT = 3;
-
   private final BatchMemory batchMemory;
   private final MemoryAccount excessMemory;
 
@@ -22,7 +19,7 @@ final class FetchMemory {
 
   void setSize(long pageBytes, long decodedBytes) {
     if (decodedBytes > MAX_BATCH_BYTES) {
-      excessMemory.updateUsage(VALUE_COPY_COUNT * (decodedBytes - MAX_BATCH_BYTES));
+      excessMemory.updateUsage(decodedBytes - MAX_BATCH_BYTES);
     } else {
       excessMemory.close();
     }
