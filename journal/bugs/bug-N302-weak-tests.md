@@ -9,6 +9,7 @@
 | `DistributedQueryTest`, small cache | Only `scan.streaming=never` ran | The default runs too. It need not evict, because a streamed scan evicts nothing. |
 | `convergesToTargetSizeWithTwoRewrites` | It ignored files that can no longer merge | The bound is back as the test of [N301](bug-N301-small-daily-files.md) |
 | `PortRange` | A node once failed to bind a reserved port | No range includes a default port of LogLake, Kafka or PostgreSQL (`PortRangeTest`) |
+| `FaultRunnerTest`, full disk | On a busy machine, the runner once failed to shrink a disk. `mount` gives that error for a size below the content, which a stopped process's last writes can raise. | It measures again if the content has grown. The fault is the same. |
 
 The owner of that port was never identified. Two ranges cannot overlap, and the kernel picks no port below 32,768, so it was a
 program with fixed ports that started between the reservation and the bind. The reproduction scripts, which ran on that machine

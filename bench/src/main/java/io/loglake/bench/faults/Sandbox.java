@@ -2,6 +2,7 @@ package io.loglake.bench.faults;
 
 import static io.loglake.bench.faults.Commands.runCommand;
 
+import io.loglake.core.LogLakeException;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -105,10 +106,27 @@ final class Sandbox {
     ruleOwners.clear();
   }
 
-  /** Shrinks the node's file system to its content. */
+  /**
+   * Shrinks the node's file system to its content. That fails if the content has grown since it was
+   * measured, as it can while a stopped process finishes its writes.
+   */
   void fillDisk(String nodeId) throws IOException {
     FileStore store = Files.getFileStore(dataDirectory.resolve(nodeId));
-    resizeDisk(nodeId, Long.toString(store.getTotalSpace() - store.getUnallocatedSpace() + 8192));
+    while (true) {
+      long sizeBytes = measureUsedBytes(store) + 8192;
+      try {
+        resizeDisk(nodeId, Long.toString(sizeBytes));
+        return;
+      } catch (LogLakeException failure) {
+        if (measureUsedBytes(store) <= sizeBytes) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private static long measureUsedBytes(FileStore store) throws IOException {
+    return store.getTotalSpace() - store.getUnallocatedSpace();
   }
 
   void freeDisk(String nodeId) {
