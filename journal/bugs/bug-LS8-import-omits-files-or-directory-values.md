@@ -27,3 +27,11 @@ A growing export that is saved below a new `dt=` directory each day is a new par
   if some row depends on it (`PartitionImportTest.recognizesACopyBelowADirectoryThatFillsNothing`). That costs one more pass over such a text file.
 - A `PATH` column read the Parquet field of its own name when a struct lacked the path's last step, or when another column read that field
   (`ImportedValueTest.givesAPathColumnNoFieldOfARecordThatLacksThePath`).
+
+Three more regressions, all fixed:
+
+- A directory's value replaced an explicit null at a `PATH` in JSON and CSV, because only a match by name marked a field as present (`ImportedValueTest.readsTheValuesOfAColumn`).
+- An import that 53112ab3 began was resumed with the directory's value in the later rows only, and exited with 0. It is now refused, and a finished one is reported
+  (`PartitionImportTest.refusesToResumeAnEarlierImportThatOmittedADirectoryValue`). The user deletes its rows and passes a new `--import-id`. The check reads such a file once more for each directory.
+- By reading: `SentRecordCheck` applied directory values to records that e72d234 sent without them, and so reported saved rows as missing
+  (`PartitionImportTest.comparesRecordsSentToKafkaWithoutDirectoryValues`).

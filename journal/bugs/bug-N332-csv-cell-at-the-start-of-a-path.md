@@ -11,3 +11,10 @@
 **Test.** `FieldMappingTest`, `ImportedValueTest`.
 
 **Cost.** A cell of JSON is parsed twice for each column that reads it.
+
+**Retest** (independent model tester). The first name of a path counted as a known column, which caused two regressions, both fixed:
+
+- A cell that is not JSON, such as Python's `{'url': '/a'}`, gave NULL without the earlier message. If no column stores the cell whole, one that starts with `{` now rejects its row,
+  and plain text, which gives NULL in JSON too, is reported (`ImportedValueTest.readsTheValuesOfAColumn`, `reportsPlainTextInACellThatOnlyAPathReads`).
+- The row `page,user,/b` was taken for a possible header, and failed the import. In a later line, such a name now counts only if the current header has it
+  (`ImportedValueTest.readsARowWhoseValuesAreTheFirstNamesOfPaths`).

@@ -11,3 +11,6 @@
 **Test.** `TextValueTest.refusesAnOffsetThatPostgresReadsAsPartOfAZoneName`.
 
 **Cost.** Such text, and `11:00 pmZ`, which PostgreSQL refuses too, is now an error in SQL. Ingested records are read as before.
+
+**Retest** (independent model tester). The fix also refused `'10:00PM+02'`, which 53112ab3 and PostgreSQL read alike: only a `-` joins AM or PM to a zone name.
+Now only that form is refused (`TextValueTest.readsAPositiveOffsetDirectlyAfterAmOrPm`). The test that expected the refusal of `12:00pm+3` has `12:00pm-3` instead.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +35,23 @@ record CsvHeader(
 
   static CsvHeader matchNames(
       long lineNumber, char separator, List<String> cells, ColumnMatcher matcher) {
+    return matchNames(lineNumber, separator, cells, matcher, _ -> true);
+  }
+
+  /** Only the names that {@code mayStartPath} accepts match the start of a PATH. */
+  static CsvHeader matchNames(
+      long lineNumber,
+      char separator,
+      List<String> cells,
+      ColumnMatcher matcher,
+      Predicate<String> mayStartPath) {
     List<String> names = cells.stream().map(NAME_DELIMITERS::trimFrom).toList();
     List<@Nullable Column> columns = new ArrayList<>();
     names.forEach(name -> columns.add(matcher.findColumn(name)));
     Map<Column, Integer> pathIndexes = new LinkedHashMap<>();
     for (int index = 0; index < names.size(); index++) {
       for (Column column : matcher.listPathColumns(names.get(index))) {
-        if (!columns.contains(column)) {
+        if (!columns.contains(column) && mayStartPath.test(names.get(index))) {
           pathIndexes.put(column, index);
         }
       }

@@ -175,7 +175,10 @@ final class CsvHeaderFinder {
             < current.columns().size() - Collections.frequency(current.columns(), null)) {
       return null;
     }
-    CsvHeader next = CsvHeader.matchNames(lineNumber, current.separator(), cells, matcher);
+    // The first names of PATHs, such as "page" or "user", are also ordinary values.
+    CsvHeader next =
+        CsvHeader.matchNames(
+            lineNumber, current.separator(), cells, matcher, current.names()::contains);
     if (next.countKnownColumns() == 0) {
       return null;
     }
@@ -197,7 +200,9 @@ final class CsvHeaderFinder {
             || ((hasAllColumns || hasMostlyColumns) && !current.acceptsCellCount(cells));
     if (isCompleteHeader && (keepsIndexes || !isValidRow)) {
       warningConsumer.accept("line %d is a header, not a row".formatted(lineNumber));
-      return next.names().equals(current.names()) ? next : validateHeader(next);
+      return next.names().equals(current.names())
+          ? next
+          : matchHeader(lineNumber, current.separator(), cells);
     }
     boolean isInvalidRowWithNames =
         !isValidRow && (hasAllColumns || !keepsIndexes || !next.listUnknownNames().isEmpty());

@@ -11,6 +11,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
@@ -99,6 +101,7 @@ final class CsvReader {
     CellNormalizer normalizer = new CellNormalizer(file, options, warningConsumer);
     EscapeDetector escapeDetector = new EscapeDetector(file, options, header, isHeaderQuoted);
     CsvShiftDetector shiftDetector = new CsvShiftDetector(file, options, encoder);
+    Set<String> ignoredNames = new TreeSet<>();
     long emptyRowCount = 0;
     long unnamedValueRowCount = 0;
     int previousCellCount = 0;
@@ -141,6 +144,7 @@ final class CsvReader {
           }
           escapeDetector.addRow(header, cells, lineNumber);
           unnamedValueRowCount += header.hasUnnamedValue(cells) ? 1 : 0;
+          encoder.collectIgnoredNames(header, values, ignoredNames);
           textConsumer.accept(header.joinOptionalCells(cells));
           consumer.accept(
               encoder.encodeRow(
@@ -154,6 +158,11 @@ final class CsvReader {
     shiftDetector.finishExport();
     normalizer.validateColumns();
     escapeDetector.requireLiteralBackslashes();
+    if (!ignoredNames.isEmpty()) {
+      warningConsumer.accept(
+          "ignoring cells that are not JSON, in columns that only a PATH reads: "
+              + String.join(", ", ignoredNames));
+    }
     if (unnamedValueRowCount > 0) {
       warningConsumer.accept(
           "ignoring columns without a name; rows with values in them: " + unnamedValueRowCount);

@@ -9,6 +9,7 @@ import io.loglake.core.table.Column;
 import io.loglake.core.table.FieldPath;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.TypeKind;
+import io.loglake.importer.parquet.JsonText;
 import io.loglake.ingest.json.RecordConverter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +68,8 @@ final class CsvRowEncoder {
       }
       for (Map.Entry<Column, Integer> entry : header.pathIndexes().entrySet()) {
         String cell = cells.get(entry.getValue());
-        if (!tryWritePathCell(generator, entry.getKey(), cell, cellNormalizer)) {
+        if (!tryWritePathCell(generator, entry.getKey(), cell, cellNormalizer)
+            || isUnreadInvalidObject(header, entry.getValue(), cell)) {
           // The converter rejects the record at the damage, or else at the comma.
           generator.writeFieldName(header.names().get(entry.getValue()));
           generator.writeRawValue(cell + ",");
@@ -123,8 +126,40 @@ final class CsvRowEncoder {
       } else {
         generator.writeString(text);
       }
+    } else if (hasDefaultValue(column)
+        && cell != null
+        && JsonText.isObjectOrArray(cell)
+        && reader.get().hasNullValue(cell)) {
+      generator.writeNullField(column.name());
     }
     return result.isValid();
+  }
+
+  /** Returns whether {@code cell} starts like an object, is not JSON, and no column stores it. */
+  private boolean isUnreadInvalidObject(CsvHeader header, int index, @Nullable String cell) {
+    return cell != null
+        && cell.stripLeading().startsWith("{")
+        && hasOnlyNestedPaths(header, index)
+        && !JsonText.isObjectOrArray(cell);
+  }
+
+  /** Adds the names of the {@code cells} with plain text that only nested PATHs read. */
+  void collectIgnoredNames(CsvHeader header, List<@Nullable String> cells, Set<String> names) {
+    for (int index : header.pathIndexes().values()) {
+      if (cells.get(index) instanceof String cell
+          && !cell.isBlank()
+          && "{[".indexOf(cell.stripLeading().charAt(0)) < 0
+          && hasOnlyNestedPaths(header, index)) {
+        names.add(header.names().get(index));
+      }
+    }
+  }
+
+  private boolean hasOnlyNestedPaths(CsvHeader header, int index) {
+    return header.pathIndexes().containsKey(header.columns().get(index))
+        && header.pathIndexes().entrySet().stream()
+            .allMatch(
+                entry -> entry.getValue() != index || pathReaders.containsKey(entry.getKey()));
   }
 
   /** Returns whether {@code cells} would become a row of the table. */

@@ -10,6 +10,7 @@ import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.format.RowInsertion;
+import io.loglake.importer.parquet.HivePartitions;
 import io.loglake.ingest.CheckpointWriter;
 import io.loglake.ingest.SourceTopics;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 
@@ -271,9 +273,46 @@ public final class FileImporter {
       case CheckedFile text -> {
         List<ImportHistory.Entry> entries = history.registerFile(text, identities, reporter);
         entries.forEach(entry -> migration.migrateState(history.getTable(), text, entry));
+        checkOmittedDirectories(text, history, entries);
         yield entries;
       }
     };
+  }
+
+  /**
+   * Earlier versions saved text files without the values of their directories. Throws if one of
+   * them left such an import unfinished, and reports a finished one.
+   */
+  private void checkOmittedDirectories(
+      CheckedFile file, ImportHistory history, List<ImportHistory.Entry> entries) {
+    InputFile input = file.getInput();
+    if (input.getDirectoryValues().isEmpty()) {
+      return;
+    }
+    // The migration may have changed the progress of an entry.
+    List<ImportState> earlierStates =
+        entries.stream()
+            .filter(entry -> entry.state().content().digest() == null)
+            .map(entry -> history.readEntry(entry.key()).state())
+            .filter(ImportState::hasEarlierVersionRecords)
+            .toList();
+    if (earlierStates.isEmpty()) {
+      return;
+    }
+    TableDefinition table = history.getTable().getDefinition();
+    for (HivePartitions.Directory directory :
+        Set.copyOf(HivePartitions.matchColumns(table, input.getDirectoryValues()).values())) {
+      if (file.dependsOnDirectory(table, directory.name(), HivePartitions.NULL_VALUE)) {
+        String message =
+            "the rows that an earlier version saved from it lack the value of the directory %s=%s; delete the file's rows, and, %s"
+                .formatted(directory.name(), directory.value(), ImportHistory.NEW_ID_HINT);
+        if (earlierStates.stream()
+            .anyMatch(state -> state.committed().nextIndex() < state.content().recordCount())) {
+          throw input.createError(message);
+        }
+        reporter.reportOnce(input.getName() + ": " + message);
+      }
+    }
   }
 
   private void reportEarlierImports(ImportFile file, List<ImportState> states) {

@@ -85,7 +85,12 @@ final class ImportAttempt implements AutoCloseable {
       this.file = file;
       key = entry.key();
       expectedValue = entry.value();
-      content = entry.state().content();
+      ImportState.Content storedContent = entry.state().content();
+      // The key of an earlier version's state without records ends with the digest of a text file.
+      content =
+          storedContent.digest() != null || entry.state().hasEarlierVersionRecords()
+              ? storedContent
+              : storedContent.withDigest(key.substring(key.lastIndexOf('/') + 1));
       Progress progress = entry.state().committed();
       rejectedIndexes = progress.decodeRejectedIndexes();
       nextIndex = progress.nextIndex();

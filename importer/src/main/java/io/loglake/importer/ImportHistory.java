@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.ConcurrentModificationException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,10 @@ final class ImportHistory {
   private final NavigableMap<Long, List<Entry>> entriesByByteCount = new TreeMap<>();
   private final Map<String, Entry> knownEntries = new HashMap<>();
   private final ListMultimap<String, Origin> originsByDigest = ArrayListMultimap.create();
+
+  /** The digests of the Parquet files that had no state, by the keys that commits will create. */
+  private final Map<String, String> newDigestsByKey = new HashMap<>();
+
   private final VersionedProperty<Registration> lastRegistration;
   private long registrationVersion;
 
@@ -112,10 +117,29 @@ final class ImportHistory {
     return tableSnapshot;
   }
 
-  /** Makes {@code batch} fail if a restore or TRUNCATE has invalidated the states. */
+  /**
+   * Makes {@code batch} fail if a restore or TRUNCATE has invalidated the states, or a concurrent
+   * import has loaded a possible copy of a new Parquet file.
+   */
   void requireCurrentStates(DefinitionBatch batch) {
     batch.requireSnapshot(snapshotId);
     requireSamePrefix(TableProperties.getImportPrefix(batch, table.tableId()));
+    if (newDigestsByKey.isEmpty()) {
+      return;
+    }
+    Set<String> newDigests = new HashSet<>(newDigestsByKey.values());
+    batch
+        .findProperties(keyPrefix)
+        .forEach(
+            (key, value) -> {
+              if (!knownEntries.containsKey(key)
+                  && !newDigestsByKey.containsKey(key)
+                  && newDigests.contains(
+                      VersionedProperty.decode(value, ImportState.class).content().digest())) {
+                throw new ConcurrentModificationException(
+                    "Another import has loaded a file with the same bytes");
+              }
+            });
   }
 
   private void requireSamePrefix(String currentImportPrefix) {
@@ -366,6 +390,9 @@ final class ImportHistory {
                 .map(Origin::keyValues)
                 .orElse(ownValues);
     String key = formatKey(file.getDigest(), values, file.getCopyIndex());
+    if (!knownEntries.containsKey(key)) {
+      newDigestsByKey.put(key, file.getDigest());
+    }
     return findEntry(key)
         .orElseGet(
             () -> new Entry(key, 0, null, ImportState.createInitial(file.describeContent(values))));

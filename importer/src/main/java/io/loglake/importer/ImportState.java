@@ -17,8 +17,10 @@ record ImportState(Content content, Progress committed) {
    * @param prefixHashes {@link RecordPrefixHasher#getPrefixHashes} from {@code startIndex}; null if
    *     an earlier version stored the state, and for a Parquet file
    * @param firstOutline of the record at {@code startIndex}; null likewise
-   * @param digest {@link ImportFile#getDigest}; null if an earlier version stored the state
-   * @param directoryValues the {@code name=value} directories of the key; null likewise
+   * @param digest {@link ImportFile#getDigest}; null if an earlier version stored the state, unless
+   *     it saved no record
+   * @param directoryValues the {@code name=value} directories of the key; null if an earlier
+   *     version stored the state
    */
   record Content(
       String fileName,
@@ -30,6 +32,19 @@ record ImportState(Content content, Progress committed) {
       @Nullable RecordOutline firstOutline,
       @Nullable String digest,
       @Nullable SortedMap<String, String> directoryValues) {
+    Content withDigest(String newDigest) {
+      return new Content(
+          fileName,
+          byteCount,
+          startIndex,
+          recordCount,
+          lineNumberHash,
+          prefixHashes,
+          firstOutline,
+          newDigest,
+          directoryValues);
+    }
+
     /** Returns whether the first records are equal, or one may be the start of the other. */
     boolean mayShareFirstRecord(Content other) {
       return mayEndInFirstRecordOf(other)
@@ -82,6 +97,11 @@ record ImportState(Content content, Progress committed) {
   /** Returns the state of {@code content} before its first commit. */
   static ImportState createInitial(Content content) {
     return new ImportState(content, new Progress("", content.startIndex(), 0, ""));
+  }
+
+  /** Returns whether an earlier version has saved or rejected a record. */
+  boolean hasEarlierVersionRecords() {
+    return content.digest() == null && committed.nextIndex() > content.startIndex();
   }
 
   boolean areAllRecordsSaved() {

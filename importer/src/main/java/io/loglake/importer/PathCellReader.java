@@ -1,5 +1,7 @@
 package io.loglake.importer;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.loglake.core.Json;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.FieldPath;
 import io.loglake.core.table.TableSchema;
@@ -9,6 +11,7 @@ import io.loglake.core.vector.Vectors;
 import io.loglake.importer.parquet.JsonText;
 import io.loglake.ingest.json.EpochUnit;
 import io.loglake.ingest.json.RecordConverter;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,6 +39,19 @@ final class PathCellReader {
 
   /** {@code text} is null if the cell has no such location. */
   record Result(boolean isValid, @Nullable String text) {}
+
+  /** Returns whether the valid JSON {@code cell} has a null at the path. */
+  boolean hasNullValue(String cell) throws IOException {
+    JsonNode node = Json.MAPPER.readTree(cell);
+    for (FieldPath.Step step : steps) {
+      node =
+          switch (step) {
+            case FieldPath.Key key -> node.path(key.name());
+            case FieldPath.Element element -> node.path(element.index());
+          };
+    }
+    return node.isNull();
+  }
 
   Result readCell(@Nullable String cell) {
     if (cell == null || !JsonText.isObjectOrArray(cell)) {

@@ -42,8 +42,11 @@ final class SentRecordCheck {
   SentRecordCheck(TableSnapshot table, CheckedFile file, BitSet recordIndexes) {
     this.table = table;
     schema = table.getDefinition().schema();
+    // The sent records had no values of directories.
     RecordConverter converter =
-        file.getInput().findLayout(table.getDefinition()).createConverter(table.getDefinition());
+        file.getInput()
+            .findLayout(table.getDefinition(), Map.of())
+            .createConverter(table.getDefinition());
     LongStream.Builder hashes = LongStream.builder();
     AtomicInteger nextIndex = new AtomicInteger();
     file.getInput()

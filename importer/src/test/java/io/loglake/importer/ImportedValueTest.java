@@ -80,6 +80,10 @@ class ImportedValueTest {
           x.parquet | text   | s.j.x    | [{'j': '{"x": 1}'::json}, NULL] s | [1, null]
           x.parquet | text   | s.x      | ['{"x": 1}', '{"x": 2, "y', '[INFO] x', '{x}'] s | [1, null, null]
           x.csv     | text   | s.x      | ['{"x": 1}', '{"x": 2, "y', '[INFO] x', '{"x": 3}}'] s | [1, null]
+          x.csv     | text   | s.x      | ['{"x": 1}', '{''x'': 2}', '{x}'] s | [1]
+          c=de/x.json | text | s        | ['jp', NULL] s | [jp, null]
+          c=de/x.json | text | s.x      | [{'x': NULL}, NULL, {'x': 'jp'}] s | [null, de, jp]
+          c=de/x.csv | text  | s.x      | ['{"x": null}', '{}', '{"x": "jp"}'] s | [null, de, jp]
           x.parquet | text   | s.x      | ['de'] c | [de]
           x.parquet | text   | c.x      | ['de', '{"x": "jp"}'] c | [de, jp]
           x.json    | text   | a.b      | ['de'] "$.a.b" | [null]
@@ -118,6 +122,34 @@ class ImportedValueTest {
 
     assertThat(cluster.readRows(cluster.getFiles("pages"), columns.subList(0, 3)))
         .containsExactly(List.of("/a", "/b", "{}"));
+  }
+
+  @Test
+  void reportsPlainTextInACellThatOnlyAPathReads() throws Exception {
+    Path file = Files.writeString(directory.resolve("x.csv"), "id,page\n1,/a\n");
+
+    assertThat(importColumn(file, DataType.VARCHAR, "page.url")).hasToString("[null]");
+    assertThat(messages).anyMatch(message -> message.endsWith("only a PATH reads: page"));
+  }
+
+  @Test
+  void readsARowWhoseValuesAreTheFirstNamesOfPaths() throws Exception {
+    cluster.catalog.createTable(
+        "actions",
+        List.of(
+            new ColumnDefinition("type", DataType.VARCHAR, true),
+            new ColumnDefinition("actor", DataType.VARCHAR, true),
+            new ColumnDefinition("url", DataType.VARCHAR, true, false, "page.url"),
+            new ColumnDefinition("user_id", DataType.VARCHAR, true, false, "user.id")),
+        Map.of());
+    Path file =
+        Files.writeString(
+            directory.resolve("x.csv"), "type,actor,url\ntrack,bot,/a\npage,user,/b\n");
+
+    assertThat(
+            new FileImporter(cluster.catalog, cluster.store, cluster.topics, messages::add)
+                .importFiles("actions", List.of(file), ImportOptions.DEFAULTS))
+        .isEqualTo(new FileImporter.Result(2, 0, 0));
   }
 
   @Test

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.Json;
+import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.importer.FileImporter.Result;
 import io.loglake.ingest.TableProperties;
@@ -17,6 +19,9 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The values and the identity of files with equal bytes in {@code name=value} directories. */
@@ -195,8 +201,89 @@ class PartitionImportTest {
     }
   }
 
-  /** Stores the state of a file of one record, without a digest or directories. */
-  private void storeEarlierState(HashCode key, String fileName, long byteCount, long lineNumber) {
+  @Test
+  void refusesToResumeAnEarlierImportThatOmittedADirectoryValue() throws Exception {
+    Path file = Files.writeString(writeFile("country=de/x.csv"), "id\n1\n2\n");
+    storeEarlierState(hashFile(file), file.toString(), Files.size(file), 2, 3);
+
+    assertThatThrownBy(() -> importPaths(file))
+        .hasMessageContaining("lack the value of the directory country=de");
+    assertThat(readRows()).isEmpty();
+  }
+
+  @Test
+  void resumesAnEarlierImportOfAFileThatHasTheColumnOfItsDirectory() throws Exception {
+    Path file = Files.writeString(writeFile("country=de/x.csv"), "id,country\n1,de\n2,de\n");
+    storeEarlierState(hashFile(file), file.toString(), Files.size(file), 2, 3);
+
+    assertThat(importPaths(file)).isEqualTo(new Result(1, 0, 1));
+  }
+
+  @Test
+  void reportsNoOmittedValueIfTheEarlierImportSavedNoRecord() throws Exception {
+    Path file = writeFile("country=de/x.csv");
+    storeEarlierState(hashFile(file), file.toString(), Files.size(file), 2);
+    cluster.catalog.changeDefinitions(
+        batch ->
+            batch
+                .findProperties(
+                    TableProperties.getImportPrefix(batch, batch.getTable(tableName).tableId())
+                        + "/")
+                .forEach(
+                    (key, value) ->
+                        batch.setProperty(
+                            key, value.replace("\"nextIndex\":1", "\"nextIndex\":0"))));
+    List<String> messages = new ArrayList<>();
+
+    assertThat(importPaths(file)).isEqualTo(new Result(1, 0, 0));
+    assertThat(
+            new FileImporter(cluster.catalog, cluster.store, cluster.topics, messages::add)
+                .importFiles(tableName, List.of(file), ImportOptions.DEFAULTS))
+        .isEqualTo(new Result(0, 0, 1));
+    assertThat(messages).noneMatch(message -> message.contains("lack the value"));
+    assertThat(readRows()).containsExactly("[1, de]");
+  }
+
+  @Test
+  void comparesRecordsSentToKafkaWithoutDirectoryValues() throws Exception {
+    importPaths(writeFile("x.csv"));
+    Path path = writeFile("country=de/x.csv");
+    CheckedFile file =
+        CheckedFile.checkFile(
+            new InputFile(path.toString(), path, ImportOptions.DEFAULTS),
+            cluster.getTable(tableName).getDefinition(),
+            new ImportReporter(_ -> {}));
+    var check =
+        new SentRecordCheck(cluster.getTable(tableName), file, BitSet.valueOf(new long[] {1}));
+
+    check.scanRows(cluster.store, Map.of((int) Column.INSERTED_PARTITION, Long.MAX_VALUE));
+
+    assertThat(check.countMissingRecords()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"run=2/country=de, 1", "country=jp, 2"})
+  void comparesAParquetFileWithOneThatAConcurrentImportLoads(
+      String otherDirectory, int expectedRowCount) throws Exception {
+    Path file = writeFile("country=de/x.parquet");
+    Path otherFile = writeFile(otherDirectory + "/x.parquet");
+
+    new FileImporter(
+            InterceptedImports.interceptWrites(cluster.catalog, 1, () -> importPaths(otherFile)),
+            cluster.store,
+            cluster.topics,
+            _ -> {})
+        .importFiles(tableName, List.of(file), ImportOptions.DEFAULTS);
+
+    assertThat(readRows()).hasSize(expectedRowCount);
+  }
+
+  /** Stores a state with one saved record, without a digest or directories. */
+  private void storeEarlierState(
+      HashCode key, String fileName, long byteCount, long... lineNumbers) {
+    Hasher lineNumberHasher = Hashing.murmur3_128().newHasher();
+    Arrays.stream(lineNumbers).forEach(lineNumberHasher::putLong);
+    long lineNumberHash = lineNumberHasher.hash().asLong();
     cluster.catalog.changeDefinitions(
         batch ->
             batch.setProperty(
@@ -207,11 +294,10 @@ class PartitionImportTest {
                         key),
                 """
                 {"formatVersion":1,"value":{
-                 "content":{"fileName":"%s","byteCount":%d,"startIndex":0,"recordCount":1,"lineNumberHash":%d},
+                 "content":{"fileName":"%s","byteCount":%d,"startIndex":0,"recordCount":%d,"lineNumberHash":%d},
                  "committed":{"commitId":"1","nextIndex":1,"rejectedCount":0,"rejectedBitmap":""}}}
                 """
-                    .formatted(
-                        fileName, byteCount, Hashing.murmur3_128().hashLong(lineNumber).asLong())));
+                    .formatted(fileName, byteCount, lineNumbers.length, lineNumberHash)));
   }
 
   private static HashCode hashFile(Path file) throws Exception {

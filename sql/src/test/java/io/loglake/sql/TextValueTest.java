@@ -51,7 +51,14 @@ class TextValueTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12:00 am-03:30", "12:00pm+3"})
+  @CsvSource({"10:00PM+02, 20:00", "12:00pm+3, 09:00", "10:00 am+03:30, 06:30"})
+  void readsAPositiveOffsetDirectlyAfterAmOrPm(String time, String expected) {
+    assertThat(FIXTURE.queryRows("SELECT '2026-01-05 %s'::timestamptz".formatted(time)))
+        .containsExactly("2026-01-05 %s:00+00".formatted(expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12:00 am-03:30", "12:00pm-3"})
   void refusesAnOffsetThatPostgresReadsAsPartOfAZoneName(String time) {
     assertThatThrownBy(
             () -> FIXTURE.queryRows("SELECT '2026-01-05 %s'::timestamptz".formatted(time)))

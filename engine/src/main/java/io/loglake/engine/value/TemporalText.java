@@ -232,10 +232,12 @@ public final class TemporalText {
           ErrorCode.INVALID_DATETIME_FORMAT,
           "Invalid input syntax for type %s: \"%s\"".formatted(type, text));
     }
-    if (matcher.group("meridiem") != null && matcher.start("zone") == matcher.end("meridiem")) {
+    if (matcher.group("meridiem") != null
+        && matcher.start("zone") == matcher.end("meridiem")
+        && matcher.group("zone").startsWith("-")) {
       throw new LogLakeException(
           ErrorCode.INVALID_DATETIME_FORMAT,
-          "Ambiguous input for type %s: \"%s\". PostgreSQL reads AM or PM with an offset as the name of a time zone; put a space between them"
+          "Ambiguous input for type %s: \"%s\". PostgreSQL reads AM or PM with a negative offset as the name of a time zone; put a space between them"
               .formatted(type, text));
     }
     try {

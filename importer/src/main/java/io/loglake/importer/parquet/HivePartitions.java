@@ -26,7 +26,7 @@ import java.util.regex.Pattern;
  */
 public final class HivePartitions {
   /** The value that stands for NULL. */
-  private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
+  public static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
 
   private static final Pattern ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})++");
 

@@ -28,6 +28,9 @@ final class ColumnBuffer {
 
   ColumnMatcher.Precedence lastPrecedence = ColumnMatcher.Precedence.NAME;
 
+  /** Whether the record has a value, even null, at the PATH. Valid only with a default value. */
+  boolean hasPathValue;
+
   /** Why the current record's value does not convert. A later duplicate key clears it. */
   @Nullable String error;
 

@@ -56,8 +56,10 @@ final class PathTree {
     // The last duplicate of a key wins, also for the descendants that it lacks.
     for (ColumnBuffer column : subtreeColumns) {
       column.clearRows(row, row + 1);
+      column.hasPathValue = false;
     }
     for (ColumnBuffer column : columns) {
+      column.hasPathValue = true;
       end = reader.readValue(column, row, scanner.bytes, start);
     }
     if (scanner.bytes[start] == '{' && !fields.isEmpty()) {

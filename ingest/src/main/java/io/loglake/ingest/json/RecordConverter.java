@@ -259,6 +259,7 @@ public final class RecordConverter {
         throw new InvalidRecordException("Record is over 1 MiB: " + length + " bytes");
       }
       scanner.loadText(bytes, start, length);
+      defaultValuesByBuffer.forEach((column, _) -> column.hasPathValue = false);
       parseRecord(length);
       if (!defaultValuesByBuffer.isEmpty()) {
         defaultValuesByBuffer.forEach(this::readDefaultValue);
@@ -377,7 +378,10 @@ public final class RecordConverter {
   }
 
   private void readDefaultValue(ColumnBuffer column, byte[] value) {
-    if (column.lastRecord != recordNumber && column.isNull[rowCount] && column.error == null) {
+    if (column.lastRecord != recordNumber
+        && !column.hasPathValue
+        && column.isNull[rowCount]
+        && column.error == null) {
       scanner.loadText(value, 0, value.length);
       valueReader.readValue(column, rowCount, scanner.bytes, 0);
     }
