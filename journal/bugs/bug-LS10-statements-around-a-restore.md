@@ -11,6 +11,6 @@
 - **Options rejected:** Suspending every new catalog until it has listed the store: blob and Kafka nodes register through properties, and the procedure needs `system.nodes`. Refusing on any foreign backup: clusters may share a bucket.
 - **Test:** `RestoreWindowTest`, `ReplayMonitorTest`, `ReplayCheckTest`. `RestoreScenario` waited for an empty `SHOW TABLES`, which is the bug; it now expects the refusal.
 - **Cost:** Restored tables are unreadable without `snapshot_id` until Kafka and a writer run and have caught up. The statements of a new cluster list the backups until its first DDL, and need the store for that. A cluster that is re-created at the same addresses needs an empty store.
-- **Limit:** On S3, an emptied catalog all of whose nodes have new ids or addresses cannot be told from another cluster on the bucket. It serves as empty, but its restore undoes no table, view or user that it created.
+- **Limit:** On S3, an emptied catalog all of whose nodes have new ids or addresses cannot be told from another cluster on the bucket. It serves as empty, but its restore undoes no table, view or user that it created. It does undo a `DROP ... IF EXISTS` that found nothing: `CatalogOwnershipTest.restoreOntoNewNodesKeepsAnAcknowledgedDropOfAnAbsentUser` is expected to fail.
 
 **Retest** (independent model tester, restore and upgrade). Right under writes with paused or killed writers, Kafka down, a reboot, open transactions and on S3. It found N344 and N345, and that a blank blob disk can hide the backup.

@@ -11,6 +11,6 @@
 such a query. Its operations.md said "no query fails" without that exception; today's states it. A longer drain was not tried. It would add to
 `server.shutdown_timeout`, after which all services together have 30 s to close.
 
-**Test.** None added.
+**Test.** `QueryLifecycleTest.completesAnExportThatOutlivesTheDrainOfAWorker`, expected to fail.
 
 **Cost.** Such an export must be repeated.

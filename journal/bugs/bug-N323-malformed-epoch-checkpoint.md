@@ -12,4 +12,4 @@
 
 **Cost.** A start reads each epoch checkpoint once more.
 
-**Remainder.** A flip from one digit to another in an epoch checkpoint is not detected. The tester lost nothing by it in two runs, but in one the node did not become a leader again.
+**Remainder.** A flip from one digit to another in an epoch checkpoint is not detected. The tester lost nothing by it in two runs, but in one the node did not become a leader again. `CheckpointRepairTest.repairsAChangedDigitOfAnEpochCheckpoint` is expected to fail.

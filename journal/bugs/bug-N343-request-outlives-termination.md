@@ -6,4 +6,4 @@
 - **Fix:** Abandonment is checked after each statement of a message, and the session's own report of a commit selects `58030`.
 - **Test:** `ClientConnectionTest.runsNoFurtherStatementOfATerminatedRequest`.
 - **Cost:** None.
-- **Limit:** A commit can still consume a plain cancel request, after which the message continues.
+- **Limit:** A commit can still consume a plain cancel request, after which the message continues. `CancelRequestTest` shows that, and is expected to fail. A commit of DDL alone does not consume the request.

@@ -6,5 +6,6 @@
 - **Fix:** `cluster start`, `server` and `config generate` split the argument themselves, and name no value.
 - **Test:** `MainTest.printsNoValueOfASetting`.
 - **Cost:** None.
+- **Remainder:** The later words of an unquoted password are printed as unmatched arguments; `MainTest.printsNoWordOfAnUnquotedPassword` is expected to fail. The `--set` options of `bench` still use the map parser, which has no test.
 
 **Retest** (independent model tester, sources, console and access). No value was echoed, but the fix caused [N307](bug-N307-set-drops-jvm-flags.md). `server` still prints a stray argument, such as half of an unquoted password.

@@ -2,6 +2,7 @@ package io.loglake.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -107,6 +108,18 @@ class MainTest {
 
     assertThat(errorOutput.toString()).contains("key=value");
     assertThat(warnings.toString(StandardCharsets.UTF_8) + output + errorOutput)
+        .doesNotContain("hunter2");
+  }
+
+  @Test
+  @ExpectedFailure(value = "SE7", message = "[the output of a usage error]")
+  void printsNoWordOfAnUnquotedPassword() {
+    String command = "config generate --output DIRECTORY/settings --catalog a";
+
+    assertThat(runCommand(command + " --set auth.admin_password=first hunter2")).isEqualTo(2);
+
+    assertThat(output + errorOutput.toString())
+        .as("the output of a usage error")
         .doesNotContain("hunter2");
   }
 

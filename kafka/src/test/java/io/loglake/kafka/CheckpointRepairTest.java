@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import io.loglake.core.Futures;
 import io.loglake.kafka.log.SegmentFiles;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +73,18 @@ class CheckpointRepairTest {
     }
 
     assertThat(startNode().leaderEpochCache().epochForOffset(5)).hasValue(0);
+  }
+
+  @Test
+  @ExpectedFailure(value = "N323", message = "[the leader epoch of offset 5]")
+  void repairsAChangedDigitOfAnEpochCheckpoint() throws IOException {
+    Path file = logPath.resolve("events-0/leader-epoch-checkpoint");
+    assertThat(file).content().containsPattern("\n0 [01]\n");
+    Files.writeString(file, Files.readString(file).replaceFirst("\n0 [01]\n", "\n0 9\n"));
+
+    assertThat(startNode().leaderEpochCache().epochForOffset(5))
+        .as("the leader epoch of offset 5")
+        .hasValue(0);
   }
 
   @Test

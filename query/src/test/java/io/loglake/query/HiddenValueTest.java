@@ -10,8 +10,11 @@ import io.loglake.core.vector.Vectors;
 import io.loglake.sql.SqlService;
 import io.loglake.sql.SqlSession;
 import io.loglake.sql.parser.SqlException;
+import io.loglake.testing.ExpectedFailure;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +99,32 @@ class HiddenValueTest {
     searchSystemTables();
 
     assertThat(failures).isEmpty();
+  }
+
+  /** Neither filter matches a visible row, and only the first matches a hidden row. */
+  @Test
+  @ExpectedFailure(value = "N392", message = "[scanned rows]")
+  void reportsScannedRowsThatDoNotDependOnHiddenValues() {
+    startCluster(1, "scan.streaming", "always");
+    Map<String, Object> visibleRow = new HashMap<>(createEvent(new Random(1), 0));
+    visibleRow.put("tenant", "a");
+    Map<String, Object> hiddenRow = new HashMap<>(visibleRow);
+    hiddenRow.put("tenant", "b");
+    hiddenRow.put("event_time", Instant.parse("2024-06-01T00:00:00Z").toEpochMilli());
+    appendRows("events", List.of(visibleRow, hiddenRow));
+    String view = createView(0, ViewStatements.VIEW_QUERIES.getFirst());
+
+    assertThat(listScanCounts(view, "2024-05-31"))
+        .as("scanned rows")
+        .isEqualTo(listScanCounts(view, "2024-06-02"));
+  }
+
+  private List<String> listScanCounts(String view, String minDate) {
+    String sql = "SELECT count(*) FROM %s WHERE event_time > '%s'".formatted(view, minDate);
+    assertThat(runStatement(partner, sql)).containsExactly("[0]");
+    return runStatement(partner, "EXPLAIN ANALYZE " + sql).stream()
+        .filter(line -> line.startsWith("[Scanned"))
+        .toList();
   }
 
   private void startCluster(long seed, String key, String value) {

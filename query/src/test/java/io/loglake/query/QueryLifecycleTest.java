@@ -5,14 +5,17 @@ import static io.loglake.query.DistributedQueryTest.createCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.query.worker.Protocol;
 import io.loglake.sql.SqlSession;
+import io.loglake.testing.ExpectedFailure;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +53,39 @@ class QueryLifecycleTest {
       assertMatchesReference(cluster, "SELECT count(url) FROM events");
 
       assertThat(isClosed).isTrue();
+    }
+  }
+
+  /** It passes in a run in which the coordinator has already fetched the stopped node's output. */
+  @Test
+  @ExpectedFailure(value = "N220", message = "The export failed with UNAVAILABLE", isRace = true)
+  void completesAnExportThatOutlivesTheDrainOfAWorker() throws InterruptedException {
+    try (TestCluster cluster = createCluster(directory, 2, Map.of());
+        BatchStream rows =
+            cluster
+                .openSession()
+                .prepareStatement(LARGE_RESULT_QUERY, List.of())
+                .execute(List.of())
+                .rows()) {
+      long rowCount = rows.readBatch().rowCount();
+
+      Thread shutdown = Thread.ofPlatform().start(cluster.services.removeLast()::close);
+      // Half of the default server.shutdown_timeout.
+      shutdown.join(Duration.ofSeconds(15));
+
+      try {
+        for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+          rowCount += batch.rowCount();
+        }
+      } catch (LogLakeException exception) {
+        throw new AssertionError("The export failed with " + exception.getErrorCode(), exception);
+      } finally {
+        shutdown.join();
+      }
+      assertThat(
+              TestCluster.runStatement(
+                  cluster.openReferenceSession(), "SELECT count(*) FROM events"))
+          .containsExactly("[" + rowCount + "]");
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import io.loglake.cache.SegmentReader;
 import io.loglake.core.LogLakeException;
+import io.loglake.testing.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -87,6 +88,36 @@ class BlockCacheTest {
       }
       assertThat(cache.getMemoryBytes()).isGreaterThan(targetBytes / 2);
       pinned.release();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "CH18", message = "[resident bytes beside unreferenced blocks]")
+  void evictsUnreferencedBlocksBeforeReadersExceedTheResidentTarget() {
+    long targetBytes = 256 << 20;
+    List<Block> pinnedBlocks = new ArrayList<>();
+    try (BlockCache cache =
+        new BlockCache(
+            new BlockCache.Limits(targetBytes / 10 * 9, targetBytes, 4 * targetBytes, 0, 1),
+            directory,
+            Set.of(),
+            Runnable::run,
+            new SimpleMeterRegistry())) {
+      for (int fieldId = 0; fieldId < 200; fieldId++) {
+        Block block = Block.allocate(new long[0], 1 << 20);
+        cache.insertBlock(group, new TestKey(fieldId), block, 1);
+        block.release();
+      }
+
+      while (pinnedBlocks.size() < 200) {
+        pinnedBlocks.add(Block.allocate(new long[0], 1 << 20));
+      }
+
+      assertThat(BlockMemory.getResidentBytes())
+          .as("resident bytes beside unreferenced blocks")
+          .isLessThanOrEqualTo(targetBytes);
+    } finally {
+      pinnedBlocks.forEach(Block::release);
     }
   }
 

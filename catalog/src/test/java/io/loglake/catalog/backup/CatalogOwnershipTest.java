@@ -28,6 +28,7 @@ import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange.Operation;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -290,6 +291,61 @@ class CatalogOwnershipTest {
               omission -> assertThat(omission).contains("table=events, rowCount=1,"),
               omission ->
                   assertThat(omission).isEqualTo("Omitted a table: table=dropped, rowCount=1"));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "N391", message = "[the table whose drop was acknowledged]")
+  void restoreKeepsADropThatWasAcknowledgedOnAFullStore() {
+    try (var cluster = startCluster("first", 1)) {
+      CatalogClient client = cluster.startClient("writer");
+      createTable(client, "dropped");
+      store.isFull = true;
+      try {
+        client.dropTable("dropped");
+      } catch (LogLakeException exception) {
+        // A drop with an unknown outcome may be undone.
+        assertThat(exception.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        return;
+      }
+    }
+    store.isFull = false;
+
+    try (var cluster = startCluster("second", 1)) {
+      CatalogClient client = cluster.startClient("tool");
+      client.restoreBackup(null);
+
+      assertThat(client.getState().getLatestSnapshot().findTable("dropped"))
+          .as("the table whose drop was acknowledged")
+          .isEmpty();
+    }
+  }
+
+  /** No node of the second cluster has an id and address that the backup records. */
+  @Test
+  @ExpectedFailure(value = "LS10", message = "[the user whose drop was acknowledged]")
+  void restoreOntoNewNodesKeepsAnAcknowledgedDropOfAnAbsentUser() {
+    try (var cluster = startCluster("first", 1)) {
+      CatalogClient client = cluster.startClient("writer");
+      createTable(client, "events");
+      client.changeDefinitions(batch -> batch.setProperty("user/ada", "verifier"));
+    }
+
+    try (var cluster = startCluster("second", 1)) {
+      CatalogClient client = cluster.startClient("tool");
+      try {
+        client.changeDefinitions(
+            batch ->
+                batch.findProperty("user/ada").ifPresent(_ -> batch.setProperty("user/ada", null)));
+      } catch (LogLakeException exception) {
+        assertThat(exception).hasMessageContaining("loglake catalog restore");
+        return;
+      }
+      client.restoreBackup(null);
+
+      assertThat(client.findPropertyValue("user/ada"))
+          .as("the user whose drop was acknowledged")
+          .isEmpty();
     }
   }
 

@@ -1,0 +1,12 @@
+# CH18: the resident cache exceeds `cache.memory_size`
+
+**Found by.** Three runs of `bench history`.
+
+**How it showed.** The resident cache peaked at 1,227 to 1,411 MB under a limit of 797 MB. In one run, 42 scans never finished; that was not examined.
+
+**Cause.** At the configured size, an allocation evicts only down to the protected 70% of the tier, and then grows up to the native limit, although no query references those blocks.
+With 200 MiB of referenced blocks and a size of 256 MiB, 364 MiB are resident. That this explains all of the benchmark's excess is an inference: it was not run again.
+
+**Fix.** None yet. [A hard limit](../design/cache-of-a-long-table.md) would fail queries, and evicting the protected blocks would slow scans of the last day.
+
+**Test.** `BlockCacheTest.evictsUnreferencedBlocksBeforeReadersExceedTheResidentTarget`, expected to fail.

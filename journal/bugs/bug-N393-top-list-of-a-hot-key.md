@@ -1,0 +1,11 @@
+# N393: a descending top list over the funnels of a hot key exceeds a small memory limit
+
+**Found by.** A model tester's [comparison of scans](../design/scan-comparison.md).
+
+**How it showed.** With `query.max_memory=48MiB` and 700,000 items of one user, the descending list fails with `53200`. The ascending one answers, and so do both with 437,500 items.
+
+**Cause.** Not traced. The earlier guess was the coordinator's bounds, but in the test the error is the reply of a task.
+
+**Fix.** None yet.
+
+**Test.** `HotKeyTopListTest`, expected to fail.
