@@ -4,23 +4,19 @@ These were seen once or only read. None has a test.
 
 | Area | Lead |
 |---|---|
-| Kafka | After crashes of all nodes, librdkafka sometimes resends a batch under a new epoch, or fails with an out-of-order sequence or "invalid state". Unmodified Kafka was not compared. |
+| Kafka | After crashes of all nodes, librdkafka sometimes fails with an out-of-order sequence or "invalid state". Its resends under a new epoch are [WA19](../bugs/bug-WA19-producer-resends-after-timeout.md). |
 | Kafka | A partition showed `stalled` in 2 of 11 elections although every row was saved. N185 is untested after Kafka has deleted old metadata segments. |
 | Kafka | With one controller and two of three disks lost, both emptied nodes need `kafka.accept_data_loss`. The manual describes only three controllers. |
 | Kafka | N149's probe may stall a single replica whose previous batch was compacted away. Fetching by topic id is untested with stripes and with Kafka before 3.1. |
 | Import | N133's marker may exceed a lowered `offset.metadata.max.bytes`. Adding a header to a partly imported file makes it a new file. |
-| Blob | Deleting only the visible files of a running node keeps `.disk-state`, so N160's check misses it. |
 | Catalog | With one member down, N87's resignations raised statement latency to 13 s. A 196 MiB catalog spent 15 s in full collections. |
 | Catalog | Each dropped table leaves two properties and seven metric series of a writer. |
 | Query | `GROUP BY` on 2.5 GB of wide keys took over 150 s on a busy machine. Wide arrays get `53200` at limits of 16 to 32 MiB. |
-| Query | `/metrics`, unnamed statements, `S3ReadHandler`'s manifests and the number of adaptive index entries have no heap bound. |
-| SQL | `pg_typeof(nullif(NULL, smallint_column))` is `integer`. An outer `LIMIT` over an ordered subquery still raises `21000`. |
-| Clients | `PASSWORD 'md5...'` is a literal password. A user name with `:` cannot log in over HTTP. HTTP parameters turn `-0.0` into 0. |
-| Clients | HTTP parameters are untyped, so `$1 > $2` with `[10, 9]` compares texts. A malformed SCRAM verifier gives `XX000` at login. `--set` echoes a password with an unbalanced quote. |
-| SQL | `to_char(x, 'FM')` is NULL instead of empty. `'12:00 am-03:30'` and `substring(s FROM $1 FOR $1)` differ from PostgreSQL. Joins and spills under faults are barely tested. |
+| Query | Unnamed statements and the number of adaptive index entries have no heap bound. |
+| SQL | `pg_typeof(nullif(NULL, smallint_column))` is `integer`. |
+| SQL | Joins and spills under faults are barely tested. |
 | Import | Progress that is rebuilt after a catalog restore is confirmed unchecked, as may be records that retention deletes during the first transaction. |
 | Kafka | A topic in message format 0.10 had duplicates in two of three runs, probably resends of a producer without idempotence. A clone with copied Kafka disks may contact the original's controllers. One hang like N210 is unexplained. |
-| Blob | If all blob nodes start without their mounts, they accept files, which are missing once the mounts return. |
 | Kafka | A rolled-back controller of three halted once during a restore, probably through N204's gap. No record was lost. `CREATE TABLE` gets `58030` for seconds after a clone's restore. |
 | Memory | SQL clients that pipeline small statements without reading each hold up to 256 KiB outside N214's limit. A canceled checkpoint releases its budget while its encoder may still run. |
 | Import | An admin call that spans both a backward clock step and a broker failure may still hang (N216). |
