@@ -50,9 +50,14 @@ class HotKeyTopListTest {
           SELECT item_id, count(*) FILTER (WHERE level = 2) AS n
           FROM (SELECT item_id, window_funnel(INTERVAL '1' DAY, event_time, step = 0, step = 1) AS level
             FROM events GROUP BY user_id, item_id) AS u
-          GROUP BY 1 ORDER BY n DESC, 1 LIMIT 2""";
-      assertThat(TestCluster.runStatement(cluster.openSession(), sql))
-          .containsExactly("[0, 1]", "[1, 1]");
+          GROUP BY 1 ORDER BY n DIRECTION, 1 LIMIT 2""";
+      // The descending list can succeed as the table's first query.
+      for (String direction : List.of("ASC", "DESC")) {
+        assertThat(
+                TestCluster.runStatement(
+                    cluster.openSession(), sql.replace("DIRECTION", direction)))
+            .containsExactly("[0, 1]", "[1, 1]");
+      }
     }
   }
 

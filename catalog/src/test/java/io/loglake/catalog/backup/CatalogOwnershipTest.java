@@ -325,14 +325,16 @@ class CatalogOwnershipTest {
   @Test
   @ExpectedFailure(value = "LS10", message = "[the user whose drop was acknowledged]")
   void restoreOntoNewNodesKeepsAnAcknowledgedDropOfAnAbsentUser() {
-    try (var cluster = startCluster("first", 1)) {
-      CatalogClient client = cluster.startClient("writer");
-      createTable(client, "events");
-      client.changeDefinitions(batch -> batch.setProperty("user/ada", "verifier"));
-    }
+    // Both clusters bind their ports at once, so that their addresses differ.
+    try (var first = startCluster("first", 1);
+        var second = new TestCluster(directory.resolve("second"), 1, store)) {
+      try (CatalogClient writer = first.startClient("writer")) {
+        createTable(writer, "events");
+        writer.changeDefinitions(batch -> batch.setProperty("user/ada", "verifier"));
+      }
+      first.stopAll();
 
-    try (var cluster = startCluster("second", 1)) {
-      CatalogClient client = cluster.startClient("tool");
+      CatalogClient client = second.startAll().startClient("tool");
       try {
         client.changeDefinitions(
             batch ->
