@@ -11,7 +11,7 @@
 | Subject | Resolution |
 |---|---|
 | Exactly once, and a corrupt last batch in your own Kafka | Open: N149 |
-| A restore keeps acknowledged DDL, and `DROP TABLE` on a full store | Open: [N391](bug-N391-restore-undoes-drop-on-full-store.md) |
+| A restore keeps acknowledged DDL, and `DROP TABLE` on a full store | Open: [N395](bug-N395-restore-undoes-drop-on-full-store.md) |
 | Cached rows without a replica, and streamed scans | Open: [CH16](bug-CH16-cached-rows-lost-after-compaction.md) |
 | System tables under overload, and `system.queries` | Open: N137 |
 | The wait of level-0 files | compaction.md states the delay of quiet tables, up to 17 minutes. |

@@ -295,7 +295,7 @@ class CatalogOwnershipTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N391", message = "[the table whose drop was acknowledged]")
+  @ExpectedFailure(value = "N395", message = "[the table whose drop was acknowledged]")
   void restoreKeepsADropThatWasAcknowledgedOnAFullStore() {
     try (var cluster = startCluster("first", 1)) {
       CatalogClient client = cluster.startClient("writer");

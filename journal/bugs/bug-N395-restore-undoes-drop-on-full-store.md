@@ -1,4 +1,4 @@
-# N391: a restore undoes a `DROP TABLE` that succeeded on a full store
+# N395: a restore undoes a `DROP TABLE` that succeeded on a full store
 
 **Found by.** An independent model tester, by comparing pages of the manual.
 
