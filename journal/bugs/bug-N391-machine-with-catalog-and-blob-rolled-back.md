@@ -10,3 +10,5 @@ and the third blob node paused. The catalog served without the row, and a later 
 **Fix.** None yet. A stricter listing would keep a rebooted catalog suspended while one of three blob nodes is down.
 
 **Test.** `RolledBackMachineTest`, expected to fail. A mock of the store returns the stale listing.
+
+This is the same bug as [N383](bug-N383-rolled-back-machine.md), which tests its blob side.

@@ -19,7 +19,7 @@ public record CompactionSettings(
       Setting.ofDuration(
           "compaction.level0_delay",
           "60s",
-          "The longest time that a level-0 file waits for others to merge with.");
+          "The longest time that a level-0 file waits for others to merge with. Quiet tables wait up to 17 times as long.");
   public static final Setting<Duration> LEVEL_1_DELAY =
       Setting.ofDuration(
           "compaction.level1_delay",

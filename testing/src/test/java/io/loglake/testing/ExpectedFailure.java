@@ -19,7 +19,7 @@ public @interface ExpectedFailure {
   String value();
 
   /** Text that the failure's message has only if the bug caused it. */
-  String message() default "";
+  String message();
 
   /** Whether the bug shows only in some runs, in which case the test may also pass. */
   boolean isRace() default false;
