@@ -15,3 +15,18 @@ The medians are about equal. The runs use warm caches and 4,000 records a second
 Two of 13 runs of 2f51615's code gave about 820 scans a second, with half the query cores busy and no error. The likely cause, from reading
 only: if queries begin within one layout round of the backfill, the table's single shard is split on its node and then moves gradually.
 `LayoutPlanner` is unchanged since 48cf409. It affects speed alone, and was left.
+
+## Ingest, 53112ab3 against 0e4033ef
+
+`bin/loglake bench ingest --duration 40s --rounds 1 --cores 4`, three alternating runs on a 32-core AMD EPYC virtual machine whose host had
+other load. `bench peak` was not run for this pair.
+
+| Thousand records | 53112ab3 | 0e4033ef |
+|---|---|---|
+| A second | 847; 977; 966 | 1,046; 942; 903 |
+| A core-second, to commit | 329; 358; 362 | 444; 349; 363 |
+| A core-second, with compaction | 179; 139; 207 | 175; 140; 140 |
+| The same with Kafka, blob and catalog nodes | 116; 102; 153 | 130; 105; 108 |
+
+The ranges overlap, so these runs show no cost, and could hide one of about a fifth with compaction. The third run of 53112ab3 rewrote each row
+once, and all others twice. Each bug's entry has its cost in availability and format.

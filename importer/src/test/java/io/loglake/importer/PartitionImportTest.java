@@ -12,6 +12,7 @@ import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.importer.FileImporter.Result;
 import io.loglake.ingest.TableProperties;
+import io.loglake.testing.ExpectedFailure;
 import io.loglake.writer.TestCluster;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -80,6 +81,18 @@ class PartitionImportTest {
     importPaths(writeFile("id=1/" + name));
 
     assertThat(importPaths(writeFile("id=2/" + name))).isEqualTo(new Result(0, 0, 1));
+  }
+
+  @Test
+  @ExpectedFailure(value = "N309", message = "distinct rows")
+  void loadsNoLineTwiceIfOnlyANewLineDependsOnTheDirectory() throws Exception {
+    importPaths(Files.writeString(writeFile("id=1/x.json"), "{\"id\":1}\n"));
+
+    importPaths(
+        Files.writeString(
+            writeFile("id=2/x.json"), "{\"id\":1}\n{\"geo\":{\"country\":\"de\"}}\n"));
+
+    assertThat(readRows()).as("distinct rows").containsExactly("[1, null]", "[2, de]");
   }
 
   @Test

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.ReplayProgress;
 import io.loglake.core.Futures;
+import io.loglake.core.config.Settings;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.StoppedPartition;
+import io.loglake.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -84,6 +88,28 @@ class ReplayMonitorTest {
     monitor.updateReplays();
 
     assertThat(getReplay(tableId).isPending()).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(value = "N308", message = "replay is pending")
+  void waitsIfOnlyAStaleBrokerLacksTheTopic() {
+    long tableId = createPendingTable("unknown", 1);
+    String topicId = cluster.topics.findTopic("unknown").orElseThrow().topicId();
+    cluster.catalog.resetSourcePositions(
+        tableId, Map.of(), Map.of(0, new SourcePosition(topicId, 0, 0)));
+    var missing = cluster.topics.getAdmin().describeTopics(List.of("missing"));
+
+    try (SourceTopics stale =
+        new SourceTopics(
+            Settings.DEFAULTS,
+            cluster.catalog,
+            properties ->
+                WriterTest.intercept(
+                    Admin.class, Admin.create(properties), "describeTopics", (_, _) -> missing))) {
+      new ReplayMonitor(cluster.catalog, stale).updateReplays();
+    }
+
+    assertThat(getReplay(tableId).isPending()).as("replay is pending").isTrue();
   }
 
   private static long createPendingTable(String name, int partitionCount) {
