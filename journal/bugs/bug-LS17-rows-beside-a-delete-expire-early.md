@@ -13,3 +13,5 @@ rewritten ones hold old rows, so regular deletions would stop retention.
 **Test.** `RowWriterTest.delaysRetentionOnlyForRowsThatADeletionInserts`.
 
 **Cost.** An optional field in the catalog's log. An existing log lacks it, and replays as before.
+
+**Retest** (independent model tester, late fixes). Only the reproduction was run again, and passed.

@@ -19,3 +19,5 @@ A copy whose checksum differs begins again, up to five times. The election state
 **Test.** `MetadataLogTransferTest`. With four full segments (66 MB), the tester's script passes for a reboot, an emptied disk and a power failure of all nodes.
 
 **Cost.** The peer reads its log twice. Two RPC methods replace one, within an upgrade that is not a rolling one anyway.
+
+**Retest** (independent model tester, late fixes). With a log of 46 MB and kills or pauses during the copy, every node was ready within 16 s, and none of 28,242 records was lost or repeated.

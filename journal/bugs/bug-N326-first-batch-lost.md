@@ -32,3 +32,5 @@ Six rounds of crashes under load lost and repeated none of 87,072. There librdka
 **Cost.** Each append of an idempotent producer takes its log's lock once more; throughput was not measured. A forgotten producer retries once for each partition. One that gets a full disk between any two attempts waits until that stops.
 
 **Remainder, by reasoning.** The leader cannot tell a retry of batch 2 from that of a forgotten producer. A client that retried batch 2 while batch 1 was still in flight to another node would pass. No run showed that.
+
+**Retest** (independent model tester, late fixes). None of 173,976 records was lost, repeated or failed through full disks, SIGTERM and SIGKILL. Very many forgotten producers stall: [N327](bug-N327-forgotten-producers-stall.md).

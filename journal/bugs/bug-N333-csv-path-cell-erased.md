@@ -11,3 +11,5 @@
 **Test.** `ImportedValueTest.keepsTheCellOfAPathColumnBesideOtherCellsOfThatPath`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, late fixes). Only the reproduction was run again, and passed.

@@ -11,3 +11,5 @@
 **Test.** `PartitionImportTest.comparesAParquetFileWithOneThatAConcurrentImportLoads`.
 
 **Cost.** Each such commit lists the table's import states. Concurrent imports of equal bytes in different partitions repeat one part.
+
+**Retest** (independent model tester, late fixes). Only the reproduction was run again, and passed.

@@ -6,3 +6,5 @@
 - **Fix:** The replay of a table with source positions ends once the catalog's own Kafka cluster reports its topic as unknown. The writer creates the topic of a table without positions again.
 - **Test:** `ReplayMonitorTest.doesNotWaitForADeletedTopic`.
 - **Cost:** Two more Kafka requests for each table and check while a replay lasts.
+
+**Retest** (independent model tester, late fixes). The case passes, but a stale broker also ends the replay: [N308](bug-N308-stale-broker-ends-replay.md).

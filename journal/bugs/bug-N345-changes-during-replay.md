@@ -7,3 +7,5 @@
 - **Test:** `ReplayCheckTest.refusesAChangeThatWouldAffectTheReplayUntilItEnds`. `RestoreScenario` added a column during the replay; it now expects the refusal, adds the column afterward, and checks old and new rows.
 - **Cost:** Those statements need Kafka and a writer after a restore.
 - **Limit:** `system.tables` reports the rows that are saved so far.
+
+**Retest** (independent model tester, late fixes). About 20 statements, and transactions across the restore, left the tables intact.

@@ -7,3 +7,5 @@
 - **Test:** `WriteOutcomeTest.sendsNothingAfterACheckThatThrowsOnce`.
 - **Cost:** None.
 - **Limit:** A statement that is waiting to find a leader sees its cancellation only once there is one. It sends nothing, and reports `58030` if there is none in time.
+
+**Retest** (independent model tester, late fixes). Only the reproduction was run again, and passed.

@@ -6,3 +6,5 @@
 - **Fix:** The check also counts the node that runs it, which may not be registered yet. These tests close the old clients before they empty the catalog.
 - **Test:** `EmptiedCatalogCheckTest`, and the three tests, with their assertions unchanged.
 - **Cost:** None.
+
+**Retest** (independent model tester, late fixes). First starts and restores work; the race was not forced. The changed tests keep their assertions, but no longer keep an old client through the first emptying.

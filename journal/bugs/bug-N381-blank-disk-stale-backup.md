@@ -6,3 +6,5 @@
 - **Fix:** That listing gets the disk ids of the backup. A node with another disk counts as lacking, unless every node answers.
 - **Test:** `BlankDiskTest.doesNotCountForTheListingOfARestore`.
 - **Cost:** If a disk was replaced after the newest backup and another of three blob nodes is down, the restore needs that node or `--backup PATH`.
+
+**Retest** (independent model tester, late fixes). Only the reproduction was run again, and passed.

@@ -6,3 +6,5 @@
 - **Fix:** A read of `system.rejected_records` counts in either order.
 - **Test:** `OwnChangesTest.keepsRejectedRecordsThatArriveAfterACopyThatFollowsTheTruncation`.
 - **Cost:** The read counts for every table that the transaction truncates, whatever its `WHERE` clause.
+
+**Retest** (independent model tester, late fixes). Eight ways of reading rejected records gave `40001`.

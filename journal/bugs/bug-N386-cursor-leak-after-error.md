@@ -6,3 +6,5 @@
 - **Fix:** In a failed block, `DECLARE` closes a cursor of the same name, and the previous cursor that was declared after the error. Refusing `DECLARE`, as PostgreSQL does, would have broken every program that reads through a cursor after an error.
 - **Test:** `PortalTest.leaksNoCursorThatPsycopgClosesInAFailedBlock`.
 - **Cost:** Only one cursor that was declared after the error is open at a time. A `FETCH` from an earlier one fails with `34000`.
+
+**Retest** (independent model tester, late fixes). Right also with savepoints and `WITH HOLD`.

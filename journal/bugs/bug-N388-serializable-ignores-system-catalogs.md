@@ -7,3 +7,5 @@
 - **Test:** `TransactionBindingTest.failsIfANameStandsForSomethingElse`, `commitsItsOwnDefinitionsAfterListingRelations`.
 - **Cost:** Such a transaction, if it changes anything, fails with `40001` beside any table or view DDL, even unrelated DDL.
 - **Limit:** Reads of users and grants are not recorded.
+
+**Retest** (independent model tester, late fixes). Eleven reads of the catalog gave `40001` beside `CREATE TABLE`, and committed without it.

@@ -29,7 +29,7 @@ import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class LogWitnessTest {
+public class LogWitnessTest {
   private static final Uuid TOPIC_ID = Uuid.randomUuid();
 
   @Test
@@ -69,7 +69,7 @@ class LogWitnessTest {
     }
   }
 
-  private static UnifiedLog createLog(Path logPath) throws IOException {
+  public static UnifiedLog createLog(Path logPath) throws IOException {
     // Later tests in this process start Kafka nodes.
     LogLoaderPatch.install();
     UnifiedLog log =

@@ -1,0 +1,46 @@
+package io.loglake.kafka.patch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.loglake.kafka.log.LogWitnessTest;
+import io.loglake.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UnknownProducersTest {
+  @Test
+  @ExpectedFailure(value = "N327", message = "refused retries")
+  void acceptsTheRetriesOfManyForgottenProducers(@TempDir Path directory) throws IOException {
+    var producers = new UnknownProducers();
+    var partition = new TopicIdPartition(Uuid.ONE_UUID, 0, "events");
+    List<RecordBatch> batches =
+        LongStream.range(0, 50_000)
+            .<RecordBatch>mapToObj(
+                id ->
+                    MemoryRecords.withIdempotentRecords(
+                            Compression.NONE, id, (short) 0, 5, new SimpleRecord(new byte[1]))
+                        .firstBatch())
+            .toList();
+    try (UnifiedLog log = LogWitnessTest.createLog(directory)) {
+      batches.forEach(batch -> producers.shouldRefuseBatch(partition, log, batch));
+
+      assertEquals(
+          0,
+          batches.stream()
+              .filter(batch -> producers.shouldRefuseBatch(partition, log, batch))
+              .count(),
+          "refused retries");
+    }
+  }
+}
