@@ -6,6 +6,7 @@
 - **Fix:** `cluster start`, `server` and `config generate` split the argument themselves, and name no value.
 - **Test:** `MainTest.printsNoValueOfASetting`.
 - **Cost:** None.
-- **Remainder:** The later words of an unquoted password are printed as unmatched arguments; `MainTest.printsNoWordOfAnUnquotedPassword` is expected to fail. The `--set` options of `bench` still use the map parser, which has no test.
 
-**Retest** (independent model tester, sources, console and access). No value was echoed, but the fix caused [N307](bug-N307-set-drops-jvm-flags.md). `server` still prints a stray argument, such as half of an unquoted password.
+**Retest** (independent model tester, sources, console and access). No value was echoed, but the fix caused [N307](bug-N307-set-drops-jvm-flags.md). The later words of an unquoted password were printed as unmatched arguments, and `bench --set` still used the map parser.
+
+**Second fix.** An unmatched argument after `--set` or a URL is reported by its index, and `server` names no stray argument. The benchmarks use `SettingConsumer`. Tests: `MainTest.printsNoWordOfAnUnquotedPassword`, `SettingOptionTest`. A later word of the form `--name=value` is still reported as the unknown setting `name` by `server`, which cannot tell it from a misspelled one.

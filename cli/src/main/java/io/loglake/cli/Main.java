@@ -1,5 +1,6 @@
 package io.loglake.cli;
 
+import com.google.common.collect.Iterables;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Units;
 import io.loglake.server.NodeProcess;
@@ -10,8 +11,10 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.ServiceLoader;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -38,6 +41,9 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
     })
 public final class Main {
+  private static final Pattern SECRET_OPTION =
+      Pattern.compile("--(set|url|sql-url)(=.*)?", Pattern.DOTALL);
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -62,12 +68,12 @@ public final class Main {
     ServiceLoader.load(CommandPlugin.class).forEach(root::addSubcommand);
     return configureParser(root)
         .setParameterExceptionHandler(
-            (exception, _) -> {
+            (exception, arguments) -> {
               printFailure(
                   exception.getCommandLine(),
                   "%s (see %s --help)"
                       .formatted(
-                          exception.getMessage(),
+                          describeUsageError(exception, List.of(arguments)),
                           exception.getCommandLine().getCommandSpec().qualifiedName()));
               return CommandLine.ExitCode.USAGE;
             })
@@ -79,6 +85,22 @@ public final class Main {
               }
               return CommandLine.ExitCode.SOFTWARE;
             });
+  }
+
+  /** An unmatched argument after {@code --set} or a URL may be part of an unquoted password. */
+  private static String describeUsageError(
+      CommandLine.ParameterException exception, List<String> arguments) {
+    if (exception instanceof CommandLine.UnmatchedArgumentException unmatched) {
+      int secretIndex =
+          Iterables.indexOf(arguments, argument -> SECRET_OPTION.matcher(argument).matches());
+      for (int index = secretIndex + 1; secretIndex >= 0 && index < arguments.size(); index++) {
+        if (unmatched.getUnmatched().contains(arguments.get(index))) {
+          return "Unmatched argument at index %d: check its spelling, and quote a value that has spaces"
+              .formatted(index);
+        }
+      }
+    }
+    return String.valueOf(exception.getMessage());
   }
 
   static String describeFailure(Exception failure) {

@@ -55,8 +55,10 @@ final class ServerCommand implements Runnable {
     for (Iterator<String> arguments = settingFlags.iterator(); arguments.hasNext(); ) {
       String[] parts = arguments.next().split("=", 2);
       if (!parts[0].startsWith("--") || (parts.length == 1 && !arguments.hasNext())) {
+        // The argument may be part of an unquoted password.
         throw new LogLakeException(
-            ErrorCode.INVALID_CONFIGURATION, "Expected a setting as --key=value, got " + parts[0]);
+            ErrorCode.INVALID_CONFIGURATION,
+            "Expected a setting as --key=value: quote a value that has spaces");
       }
       flags.put(parts[0].substring(2), parts.length == 2 ? parts[1] : arguments.next());
     }

@@ -2,7 +2,6 @@ package io.loglake.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.loglake.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -111,12 +110,19 @@ class MainTest {
         .doesNotContain("hunter2");
   }
 
-  @Test
-  @ExpectedFailure(value = "SE7", message = "[the output of a usage error]")
-  void printsNoWordOfAnUnquotedPassword() {
-    String command = "config generate --output DIRECTORY/settings --catalog a";
-
-    assertThat(runCommand(command + " --set auth.admin_password=first hunter2")).isEqualTo(2);
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      config generate --output DIRECTORY/settings --catalog a --set auth.admin_password=first hunter2 | 2
+      cluster start --dir DIRECTORY --set=auth.admin_password=first --hunter2 third                  | 2
+      sql --url postgresql://admin:first hunter2@localhost/loglake                                   | 2
+      server --role query --set auth.admin_password=first hunter2                                    | 1
+      server --role query --auth.admin_password=first hunter2                                        | 1
+      """)
+  void printsNoWordOfAnUnquotedPassword(String command, int expectedExitCode) {
+    assertThat(runCommand(command)).isEqualTo(expectedExitCode);
 
     assertThat(output + errorOutput.toString())
         .as("the output of a usage error")

@@ -2,6 +2,7 @@ package io.loglake.bench.common;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.loglake.cli.SettingConsumer;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Units;
 import io.loglake.server.ClusterConnection;
@@ -62,7 +63,11 @@ public final class BenchmarkCluster {
       description = "Memory that the nodes share. Default: three quarters of the machine's.")
   @Nullable String memory;
 
-  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of all nodes.")
+  @Option(
+      names = "--set",
+      parameterConsumer = SettingConsumer.class,
+      paramLabel = "KEY=VALUE",
+      description = "A setting of all nodes.")
   Map<String, String> settings = new HashMap<>();
 
   /**

@@ -10,6 +10,7 @@ import io.loglake.bench.query.WorkloadQuery.Condition;
 import io.loglake.bench.query.WorkloadQuery.Funnel;
 import io.loglake.bench.query.WorkloadQuery.Measure;
 import io.loglake.bench.query.WorkloadQuery.Range;
+import io.loglake.cli.SettingConsumer;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.TimeRange;
 import io.loglake.sql.SqlSession;
@@ -62,7 +63,11 @@ public final class FanOutCommand implements Callable<Integer> {
       description = "Length of the warm-up and of the measurement of each shape. Default: 4s.")
   private Duration duration = Duration.ofSeconds(4);
 
-  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the nodes.")
+  @Option(
+      names = "--set",
+      parameterConsumer = SettingConsumer.class,
+      paramLabel = "KEY=VALUE",
+      description = "A setting of the nodes.")
   private Map<String, String> settings = new HashMap<>();
 
   @Option(names = "--shape", description = "Measure only the shapes whose name contains this text.")

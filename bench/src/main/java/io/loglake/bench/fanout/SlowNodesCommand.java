@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.bench.common.MarkdownTable;
+import io.loglake.cli.SettingConsumer;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
@@ -76,7 +77,11 @@ final class SlowNodesCommand implements Callable<Integer> {
       description = "The faults, in order. Default: ${COMPLETION-CANDIDATES}.")
   private List<Fault> faults = List.of(Fault.values());
 
-  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the nodes.")
+  @Option(
+      names = "--set",
+      parameterConsumer = SettingConsumer.class,
+      paramLabel = "KEY=VALUE",
+      description = "A setting of the nodes.")
   private Map<String, String> settings = new HashMap<>();
 
   private final List<SimulatedScans> nodes = new ArrayList<>();

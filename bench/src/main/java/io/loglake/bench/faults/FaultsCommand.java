@@ -3,6 +3,7 @@ package io.loglake.bench.faults;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.FormatMethod;
+import io.loglake.cli.SettingConsumer;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -85,6 +86,7 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Option(
       names = "--set",
+      parameterConsumer = SettingConsumer.class,
       paramLabel = "KEY=VALUE",
       description = "A setting of the cluster, or of the Kafka client with --sql-url.")
   private Map<String, String> settings = Map.of();

@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.loglake.bench.peers.IngestPeers;
 import io.loglake.bench.query.Dataset;
+import io.loglake.cli.SettingConsumer;
 import io.loglake.core.cluster.Role;
 import io.loglake.server.config.ServerSettings;
 import io.loglake.server.local.ClusterOptions;
@@ -128,7 +129,11 @@ public final class IngestCommand implements Callable<Integer> {
   @Option(names = "--base-port", description = "First of the cluster's 1,000 ports.")
   private @Nullable Integer basePort;
 
-  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of all nodes.")
+  @Option(
+      names = "--set",
+      parameterConsumer = SettingConsumer.class,
+      paramLabel = "KEY=VALUE",
+      description = "A setting of all nodes.")
   private Map<String, String> settings = new HashMap<>();
 
   @Option(
