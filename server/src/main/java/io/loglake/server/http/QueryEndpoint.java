@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -85,7 +86,13 @@ public final class QueryEndpoint {
       @JsonProperty("text_values") boolean textValues,
       @JsonProperty("request_id") @Nullable String requestId,
       @JsonProperty("at_most_once") boolean atMostOnce,
-      @JsonProperty("write_token") @Nullable String writeToken) {}
+      @JsonProperty("write_token") @Nullable String writeToken) {
+    /** Returns the fields to which a write token is bound. */
+    byte[] encodeStatement() {
+      return Json.encode(
+          Arrays.asList(sql, Objects.requireNonNullElse(parameters, List.of()), snapshotId));
+    }
+  }
 
   public QueryEndpoint(
       NodeContext context,
@@ -143,7 +150,11 @@ public final class QueryEndpoint {
         : UnknownOutcomeException.runWrite(
             () ->
                 Futures.await(
-                    writeTokens.executeOnce(user, token, () -> runQuery(user, request, response))));
+                    writeTokens.executeOnce(
+                        user,
+                        token,
+                        request.encodeStatement(),
+                        () -> runQuery(user, request, response))));
   }
 
   private Request readRequest(HttpExchange exchange, RequestMemory requestMemory)
@@ -242,7 +253,8 @@ public final class QueryEndpoint {
       }
       boolean isWrite = statement.getColumns().isEmpty();
       if (isWrite && request.atMostOnce() && request.writeToken() == null) {
-        return Json.encode(Map.of("write_token", writeTokens.issueToken()));
+        return Json.encode(
+            Map.of("write_token", writeTokens.issueToken(request.encodeStatement())));
       }
       if (!isWrite && request.writeToken() != null) {
         throw new LogLakeException(

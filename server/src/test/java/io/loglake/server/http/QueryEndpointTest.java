@@ -181,6 +181,20 @@ class QueryEndpointTest {
   }
 
   @Test
+  void refusesAWriteTokenOfAnotherStatement() throws IOException {
+    String token =
+        Json.MAPPER
+            .readTree(postQuery("{\"sql\": \"unconfirmed 1\", \"at_most_once\": true}").body())
+            .get("write_token")
+            .asText();
+    String request = "{\"sql\": \"unconfirmed %d\", \"write_token\": \"%s\"}";
+
+    assertThat(postQuery(request.formatted(2, token)).body()).contains("08P01");
+    assertThat(postQuery(request.formatted(1, token)).body()).contains("no backup yet");
+    assertThat(postQuery(request.formatted(2, token)).body()).contains("08P01");
+  }
+
+  @Test
   void refusesAnOversizedRequest() {
     assertThat(postQuery(" ".repeat(1 << 20)).body()).contains("server.max_request_size");
   }
