@@ -7,6 +7,11 @@
 - **Test:** `TransactionBindingTest.failsIfANameStandsForSomethingElse`, `commitsATruncationIfItReadOnlyItsOwnRows`.
 - **Cost:** Above `READ COMMITTED`, DDL is validated twice or three times.
 
-Two needless but safe `40001` remain: a `TRUNCATE` after reading a system table that describes all tables' rows, and a change to a column that the transaction itself added, beside another session's `ADD COLUMN`.
-
 **Retest** (independent model tester, transactions). The tester confirmed the fix.
+
+A read of `system.tables` counted as a read of every table's rows, so a later `TRUNCATE` conflicted with any write. It now counts only if the plan uses a column that describes rows (`TransactionBindingTest.commitsBesideAChangeThatItDoesNotDependOn`).
+
+Two needless but safe `40001` remain, as expected failures of `TransactionBindingTest`:
+
+- A `TRUNCATE` after reading another table's `row_count` (`commitsATruncationAfterReadingTheRowCountOfAnotherTable`). A system table does not see the filter above it. Ignoring such reads would let "truncate if empty" remove rows that it never saw.
+- A change to a column that the transaction itself added, beside another session's `ADD COLUMN` (`commitsAChangeOfItsOwnColumnBesideAnotherNewColumn`). The column's field id is provisional.

@@ -6,4 +6,10 @@
 - **Fix:** Abandonment is checked after each statement of a message, and the session's own report of a commit selects `58030`.
 - **Test:** `ClientConnectionTest.runsNoFurtherStatementOfATerminatedRequest`.
 - **Cost:** None.
-- **Limit:** A commit can still consume a plain cancel request, after which the message continues. `CancelRequestTest` shows that, and is expected to fail. A commit of DDL alone does not consume the request.
+
+## Plain cancel requests
+
+- **How it showed:** On the real programs, 12 of 12 cancel requests for a message of 40 transactions had no effect.
+- **Cause:** A request went either to the active query or, without one, to the next statement. A commit past its last check, or a cursor that had just been declared, took it and reported nothing.
+- **Fix:** A request cancels the active query and also stays pending, until a statement fails or the next request begins.
+- **Test:** `CancelRequestTest`, `StatementLifecycleTest.cancelsTheNextStatementIfAnOpenResultReceivedTheRequest`. `CommitOutcomeTest` now begins a request before each statement, as the server does.

@@ -6,6 +6,14 @@
 
 **Cause.** The user's filter prunes by statistics that include hidden rows, and the counts are reported unchanged.
 
-**Fix.** None yet. Hiding the counts would leave the execution time as a weaker channel.
+The same counters were in `system.queries`, where a restricted user also saw those of other users' statements, such as the row count of an ungranted table.
 
-**Test.** `HiddenValueTest.reportsScannedRowsThatDoNotDependOnHiddenValues`, expected to fail. Three filters on a text column, two of which fail on hidden rows, did not change the counts or paths.
+**Fix.** The binder marks a statement that reads a view of ungranted tables. Its `EXPLAIN ANALYZE` has no counters. `system.queries` and `system.recent_queries` give a restricted user counters only for its own unmarked statements.
+
+**Test.** `HiddenValueTest.reportsScannedRowsThatDoNotDependOnHiddenValues`, which now compares all lines after the plan except the times, and `showsCountersOnlyForOwnQueriesOfGrantedTables`.
+`answersAsWithoutTheHiddenRows` read the scan paths from the restricted user's `EXPLAIN ANALYZE`; it now reads the same counters from the executor.
+On the real programs, 26 statements on each of 6 views showed no hidden value. They had `set_config`, `pg_cancel_backend`, regular expressions, lateral joins, `INSERT` and `DELETE ... USING`.
+
+**Cost.** Such users cannot see how their statements scan. The summaries that query nodes exchange have one more field.
+
+**Limit.** A client can measure the time of a statement, which depends on the pruned files, and a plan has a stage for hot buckets. Removing that would mean a full scan for every filter on a view. PostgreSQL's security barriers have the same channel.

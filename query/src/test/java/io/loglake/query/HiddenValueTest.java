@@ -2,15 +2,18 @@ package io.loglake.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.table.Column;
 import io.loglake.core.vector.Vectors;
+import io.loglake.engine.PlanExecutor;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.sql.SqlService;
 import io.loglake.sql.SqlSession;
 import io.loglake.sql.parser.SqlException;
-import io.loglake.testing.ExpectedFailure;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -45,7 +48,7 @@ class HiddenValueTest {
   @TempDir Path directory;
   private final TestCluster cluster = new TestCluster();
   private final Set<String> failures = new LinkedHashSet<>();
-  private final List<String> planLines = new ArrayList<>();
+  private final List<PlanExecutor.Execution> executions = new ArrayList<>();
   private SqlSession admin;
   private SqlSession partner;
 
@@ -56,11 +59,12 @@ class HiddenValueTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1, scan.streaming, never, aggregate kernel",
-    "2, scan.result_reuse, always, stored partial results",
-    "3, scan.streaming, always, stream"
+    "1, scan.streaming, never, PATH_AGGREGATE",
+    "2, scan.result_reuse, always, PATH_REUSED",
+    "3, scan.streaming, always, PATH_STREAMED"
   })
-  void answersAsWithoutTheHiddenRows(long seed, String key, String value, String expectedPath) {
+  void answersAsWithoutTheHiddenRows(
+      long seed, String key, String value, QueryContext.Counter expectedPath) {
     startCluster(seed + SEED_OFFSET, key, value);
     ViewStatements statements = new ViewStatements(seed + SEED_OFFSET);
     for (int index = 0; index < ViewStatements.VIEW_QUERIES.size(); index++) {
@@ -74,7 +78,7 @@ class HiddenValueTest {
     searchSystemTables();
 
     assertThat(failures).isEmpty();
-    assertThat(planLines).anyMatch(line -> line.startsWith("[Path") && line.contains(expectedPath));
+    assertThat(executions).anyMatch(execution -> execution.getCount(expectedPath) > 0);
   }
 
   @Test
@@ -103,7 +107,6 @@ class HiddenValueTest {
 
   /** Neither filter matches a visible row, and only the first matches a hidden row. */
   @Test
-  @ExpectedFailure(value = "N392", message = "[scanned rows]")
   void reportsScannedRowsThatDoNotDependOnHiddenValues() {
     startCluster(1, "scan.streaming", "always");
     Map<String, Object> visibleRow = new HashMap<>(createEvent(new Random(1), 0));
@@ -119,11 +122,35 @@ class HiddenValueTest {
         .isEqualTo(listScanCounts(view, "2024-06-02"));
   }
 
+  @Test
+  void showsCountersOnlyForOwnQueriesOfGrantedTables() {
+    startCluster(1, "scan.streaming", "auto");
+    String view = createView(0, ViewStatements.VIEW_QUERIES.getFirst());
+    TestCluster.runStatement(admin, "GRANT SELECT ON visible_events TO partner");
+    runStatement(admin, "SELECT sum(step) FROM events");
+    runStatement(partner, "SELECT count(*) FROM " + view);
+    runStatement(partner, "SELECT sum(step) FROM visible_events");
+
+    for (String table : List.of("queries", "recent_queries")) {
+      String sql =
+          """
+          SELECT sql_text FROM system.%s WHERE snapshot_id IS NOT NULL AND coalesce(cpu_ms,
+            rows_scanned, files_scanned, remote_bytes, cache_hits, cache_misses) IS NOT NULL"""
+              .formatted(table);
+      assertThat(runStatement(partner, sql))
+          .containsExactly("[SELECT sum(step) FROM visible_events]");
+      assertThat(runStatement(admin, sql)).hasSize(3);
+    }
+    assertThat(runStatement(partner, "EXPLAIN ANALYZE SELECT sum(step) FROM visible_events"))
+        .anyMatch(line -> line.startsWith("[Scanned"));
+  }
+
   private List<String> listScanCounts(String view, String minDate) {
     String sql = "SELECT count(*) FROM %s WHERE event_time > '%s'".formatted(view, minDate);
     assertThat(runStatement(partner, sql)).containsExactly("[0]");
     return runStatement(partner, "EXPLAIN ANALYZE " + sql).stream()
-        .filter(line -> line.startsWith("[Scanned"))
+        .dropWhile(line -> !line.startsWith("[Result"))
+        .filter(line -> !line.contains(" Time: "))
         .toList();
   }
 
@@ -157,12 +184,23 @@ class HiddenValueTest {
         directory,
         2,
         Map.of(key, value, "cache.segment_rows", "1000", "query.min_shard_rows", "1500"));
+    PlanExecutor recordingExecutor =
+        Reflection.newProxy(
+            PlanExecutor.class,
+            (_, method, arguments) -> {
+              try {
+                Object result = method.invoke(cluster.services.getFirst(), arguments);
+                if (result instanceof PlanExecutor.Execution execution) {
+                  executions.add(execution);
+                }
+                return result;
+              } catch (InvocationTargetException exception) {
+                throw exception.getCause();
+              }
+            });
     SqlService service =
         new SqlService(
-            cluster.catalog,
-            cluster.services.getFirst(),
-            new MemoryObjectStore(),
-            Settings.DEFAULTS);
+            cluster.catalog, recordingExecutor, new MemoryObjectStore(), Settings.DEFAULTS);
     admin = service.openSession("admin", Map.of());
     TestCluster.runStatement(admin, "CREATE USER partner PASSWORD 'secret' ROLE restricted");
     TestCluster.runStatement(
@@ -230,7 +268,7 @@ class HiddenValueTest {
       }
     }
     runRestricted("EXPLAIN " + sql);
-    planLines.addAll(runRestricted("EXPLAIN ANALYZE " + sql));
+    runRestricted("EXPLAIN ANALYZE " + sql);
   }
 
   private void searchSystemTables() {

@@ -2,7 +2,6 @@ package io.loglake.sql;
 
 import static io.loglake.sql.SystemSchema.createRow;
 
-import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
@@ -41,15 +40,13 @@ final class CatalogTables {
         this::streamColumns);
   }
 
-  void defineGrantTables(UserDirectory users) {
+  void defineGrantTables() {
     systemSchema.defineTable(
         "write_grants",
         "user_name text, table_name text, privilege text",
-        environment -> streamWriteGrants(environment, users));
+        CatalogTables::streamWriteGrants);
     systemSchema.defineTable(
-        "grants",
-        "user_name text, table_name text, table_oid oid",
-        environment -> streamGrants(environment, users));
+        "grants", "user_name text, table_name text, table_oid oid", CatalogTables::streamGrants);
   }
 
   private Stream<List<@Nullable Object>> streamRelations(StatementEnvironment environment) {
@@ -122,32 +119,28 @@ final class CatalogTables {
 
   /** A restricted user sees only its own grants. */
   private static Stream<List<@Nullable Object>> streamWriteGrants(
-      StatementEnvironment environment, UserDirectory users) {
+      StatementEnvironment environment) {
     UserAccount viewer = environment.getUser();
-    CatalogSnapshot snapshot = environment.getSnapshot();
-    return users.listAccounts().stream()
+    return environment.listAccounts().stream()
         .filter(user -> viewer.isAdmin() || viewer.name().equals(user.name()))
         .flatMap(
             user ->
                 user.writeGrants().stream()
                     .flatMap(
                         grant ->
-                            snapshot.findTable(grant.tableId()).stream()
+                            environment.findTableName(grant.tableId()).stream()
                                 .map(
-                                    table ->
+                                    tableName ->
                                         createRow(
-                                            user.name(),
-                                            table.getDefinition().name(),
-                                            grant.privilege().name()))));
+                                            user.name(), tableName, grant.privilege().name()))));
   }
 
-  private static Stream<List<@Nullable Object>> streamGrants(
-      StatementEnvironment environment, UserDirectory users) {
+  private static Stream<List<@Nullable Object>> streamGrants(StatementEnvironment environment) {
     List<TableDefinition> readableTables =
         streamTables(environment).map(TableSnapshot::getDefinition).toList();
     List<ViewDefinition> views = environment.listReadableViews();
     UserAccount viewer = environment.getUser();
-    return users.listAccounts().stream()
+    return environment.listAccounts().stream()
         .filter(
             user ->
                 user.isRestricted()

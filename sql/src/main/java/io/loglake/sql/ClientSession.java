@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -417,6 +418,15 @@ final class ClientSession implements SqlSession {
 
     @Override
     public Result execute(List<@Nullable Object> parameterValues) {
+      return executeQuery(parameterValues, false);
+    }
+
+    @Override
+    public Result executeDeferred(List<@Nullable Object> parameterValues) {
+      return executeQuery(parameterValues, true);
+    }
+
+    private Result executeQuery(List<@Nullable Object> parameterValues, boolean isDeferred) {
       openQueries.deactivateQuery();
       Description description =
           pendingDescription != null && pendingDescription.statement() == this
@@ -430,13 +440,23 @@ final class ClientSession implements SqlSession {
           description == null ? commands.createEnvironment() : description.environment();
       BoundQuery described = description == null ? null : description.executableQuery();
       RunningQuery execution = commands.createQuery(environment, sql);
-      execution.startQuery(
-          runner ->
-              runPositioned(sql, () -> openRows(runner, environment, described, parameterValues)));
+      Function<PlanRunner, Supplier<BatchStream>> planner =
+          runner -> {
+            Supplier<BatchStream> opener =
+                runPositioned(
+                    sql, () -> planQuery(runner, environment, described, parameterValues));
+            return () -> runPositioned(sql, opener);
+          };
+      if (isDeferred) {
+        execution.startDeferredQuery(planner);
+      } else {
+        execution.startQuery(planner.andThen(Supplier::get));
+      }
       return new Result(!isExplain ? "SELECT" : "EXPLAIN", execution, execution.getFailure());
     }
 
-    private BatchStream openRows(
+    /** Returns the opener of the rows. */
+    private Supplier<BatchStream> planQuery(
         PlanRunner runner,
         StatementEnvironment environment,
         @Nullable BoundQuery described,
@@ -453,9 +473,10 @@ final class ClientSession implements SqlSession {
                   .bindStatement(getQuery().tree());
       List<Expression> outputs = conformOutputs(bound);
       QueryPlan plan = PlanBuilder.buildPlan(bound.relation(), outputs);
-      return !isExplain
-          ? runner.openPlan(plan)
-          : createTextRows(ExplainReport.explainPlan(runner, plan, runsPlan, startNanos));
+      return () ->
+          !isExplain
+              ? runner.openPlan(plan)
+              : createTextRows(ExplainReport.explainPlan(runner, plan, runsPlan, startNanos));
     }
 
     /**

@@ -41,6 +41,7 @@ final class DefinitionLog {
                   startTimeMillis,
                   TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
                   Collections.nCopies(QueryContext.Counter.values().length, 0L),
+                  false,
                   failure == null ? null : failure.getErrorCode().getSqlState(),
                   failure == null
                       ? null

@@ -29,6 +29,16 @@ final class ExplainReport {
     }
     long executionNanos = System.nanoTime() - executionStartNanos;
     lines.add("Result: rows=" + rowCount);
+    // The user's filters prune by the statistics of hidden rows too.
+    if (!runner.readsHiddenValues()) {
+      addCounterLines(runner, lines);
+    }
+    lines.add("Planning Time: " + formatNanos(planningNanos));
+    lines.add("Execution Time: " + formatNanos(executionNanos));
+    return lines;
+  }
+
+  private static void addCounterLines(PlanRunner runner, List<String> lines) {
     lines.add(
         "Scanned: rows=%d files=%d"
             .formatted(
@@ -59,9 +69,6 @@ final class ExplainReport {
                 runner.getCount(Counter.TASK_RETRIES),
                 runner.getCount(Counter.EXCHANGE_BYTES)));
     runner.describeSlowestTasks().forEach(task -> lines.add("Slowest task: " + task));
-    lines.add("Planning Time: " + formatNanos(planningNanos));
-    lines.add("Execution Time: " + formatNanos(executionNanos));
-    return lines;
   }
 
   private static String formatNanos(long nanos) {

@@ -45,11 +45,15 @@ final class OpenQueries {
     }
   }
 
+  /**
+   * The request stays pending until a statement fails. The active query may already have passed its
+   * last check, as a commit does, and then the request's next statement must fail.
+   */
   void cancelStatement() {
     RunningQuery query;
     synchronized (this) {
       query = activeQuery;
-      isCancelPending = query == null;
+      isCancelPending = true;
     }
     if (query != null) {
       query.abortQuery(PlanRunner.createCancelError());

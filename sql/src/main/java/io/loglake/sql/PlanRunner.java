@@ -39,12 +39,12 @@ final class PlanRunner implements SubplanRunner, AutoCloseable {
   private final SqlService service;
   private final StatementEnvironment environment;
   private final String queryId;
-  private final long deadlineNanos;
   private final MemoryPool.Owner memory;
   private final MemoryPool.BatchReservation batchReservation;
   private final List<PlanExecutor.Execution> executions = new CopyOnWriteArrayList<>();
   private final AtomicLong reservedBytes = new AtomicLong();
   private volatile @Nullable LogLakeException cancellationCause;
+  private volatile long deadlineNanos;
   private boolean hasOpenedPlan;
 
   PlanRunner(SqlService service, StatementEnvironment environment, String queryId) {
@@ -124,8 +124,18 @@ final class PlanRunner implements SubplanRunner, AutoCloseable {
     return Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime()));
   }
 
+  /** Does not affect the plans that workers already run. */
+  void setRemainingTimeout(Duration remainingTimeout) {
+    deadlineNanos = System.nanoTime() + remainingTimeout.toNanos();
+  }
+
   long getCount(Counter counter) {
     return executions.stream().mapToLong(execution -> execution.getCount(counter)).sum();
+  }
+
+  /** See {@link StatementEnvironment#readsHiddenValues}. */
+  boolean readsHiddenValues() {
+    return environment.readsHiddenValues();
   }
 
   List<String> describeSlowestTasks() {

@@ -58,6 +58,7 @@ final class QueryRegistry {
       long startTimeMillis,
       long elapsedMillis,
       List<Long> counts,
+      boolean readsHiddenValues,
       @Nullable String errorCode,
       @Nullable String errorMessage) {
     UserIdentity getUser() {

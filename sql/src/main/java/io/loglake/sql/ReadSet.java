@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** The committed tables and views that the queries of a transaction have bound. */
+/** The committed tables, views and users that the queries of a transaction have bound. */
 final class ReadSet {
   private final Set<Long> tableIds = new HashSet<>();
 
@@ -25,12 +25,24 @@ final class ReadSet {
   /** What each name stood for when IF EXISTS or IF NOT EXISTS skipped a statement on it. */
   private final Map<String, String> skippedTargetsByName = new HashMap<>();
 
+  private final Set<String> userNames = new HashSet<>();
+  private boolean hasListedUsers;
   private boolean hasListedRelations;
   private boolean hasReadRejectedRecords;
 
   /** Records a read that depends on which tables and views exist, or on their definitions. */
   void recordRelationListing() {
     hasListedRelations = true;
+  }
+
+  /** Records a read that depends on which users exist, or on their roles, limits or grants. */
+  void recordUserListing() {
+    hasListedUsers = true;
+  }
+
+  /** Records a read that depends on one user's account, or on its absence. */
+  void addUser(String name) {
+    userNames.add(name);
   }
 
   void recordRejectedRecordsRead() {
@@ -61,6 +73,8 @@ final class ReadSet {
   }
 
   void addAll(ReadSet later) {
+    hasListedUsers |= later.hasListedUsers;
+    userNames.addAll(later.userNames);
     hasListedRelations |= later.hasListedRelations;
     hasReadRejectedRecords |= later.hasReadRejectedRecords;
     tableIds.addAll(later.tableIds);
@@ -101,6 +115,24 @@ final class ReadSet {
       throw new LogLakeException(
           ErrorCode.SERIALIZATION_FAILURE,
           "Another session changed a table or view definition after the transaction read the system catalogs; retry the transaction");
+    }
+  }
+
+  /**
+   * Throws if an account that the transaction has read in {@code snapshot} differs in {@code
+   * batch}, which must have none of the transaction's DDL.
+   */
+  void checkSameUsers(CatalogSnapshot snapshot, DefinitionBatch batch) {
+    DefinitionBatch read = snapshot.createValidationBatch();
+    if ((hasListedUsers
+            && !read.findProperties(UserAccount.KEY_PREFIX)
+                .equals(batch.findProperties(UserAccount.KEY_PREFIX)))
+        || userNames.stream()
+            .map(name -> UserAccount.KEY_PREFIX + name)
+            .anyMatch(key -> !read.findProperty(key).equals(batch.findProperty(key)))) {
+      throw new LogLakeException(
+          ErrorCode.SERIALIZATION_FAILURE,
+          "Another session changed a user or a grant after the transaction read it; retry the transaction");
     }
   }
 

@@ -37,7 +37,7 @@ final class ReplayCheck {
 
   /** Returns {@code table}. Under {@code snapshot_id}, a statement asks for that state as it is. */
   static TableSnapshot requireComplete(StatementEnvironment environment, TableSnapshot table) {
-    if (environment.getParameters().getSnapshotId().isEmpty()) {
+    if (!environment.isSnapshotPinned()) {
       ReplayProgress.checkComplete(environment.getSnapshot(), table.getDefinition());
     }
     return table;

@@ -8,7 +8,9 @@ import io.loglake.engine.function.BackendSignals;
 import io.loglake.engine.function.ParameterFunctions;
 import io.loglake.engine.memory.Cancellation;
 import io.loglake.engine.memory.QueryContext.Counter;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +38,7 @@ final class RunningQuery implements BatchStream {
   private BatchStream rows = BatchStream.of(List.of());
   private volatile String state = "running";
   private @Nullable Timeout timeout;
+  private @Nullable Runnable firstReadAction;
   private volatile long endNanos;
   private volatile boolean isClosed;
 
@@ -54,15 +57,42 @@ final class RunningQuery implements BatchStream {
    * Admits the query and opens the stream that {@code opener} returns. A failure closes the query.
    */
   synchronized void startQuery(Function<PlanRunner, BatchStream> opener) {
-    timeout =
-        new Timeout(
-            runner.getRemainingTimeout(), () -> abortQuery(PlanRunner.createTimeoutError()));
+    startTimeout();
     runStep(
         () -> {
           service.getQueries().addQuery(this, environment.getUser());
           rows = opener.apply(runner);
           return null;
         });
+  }
+
+  /**
+   * As {@link #startQuery}, but suspends the timeout from the end of {@code planner} to the first
+   * read. Workers receive the deadline, so that read calls the opener that {@code planner} returns.
+   */
+  synchronized void startDeferredQuery(Function<PlanRunner, Supplier<BatchStream>> planner) {
+    startQuery(
+        _ -> {
+          Supplier<BatchStream> opener = planner.apply(runner);
+          // A plan of only system tables has no worker, and selects its snapshot when it opens.
+          boolean hasSnapshot = environment.findSnapshotId() != null;
+          BatchStream openedRows = hasSnapshot ? rows : opener.get();
+          Objects.requireNonNull(timeout).cancel();
+          Duration remainingTimeout = runner.getRemainingTimeout();
+          firstReadAction =
+              () -> {
+                runner.setRemainingTimeout(remainingTimeout);
+                startTimeout();
+                rows = hasSnapshot ? opener.get() : openedRows;
+              };
+          return openedRows;
+        });
+  }
+
+  private void startTimeout() {
+    timeout =
+        new Timeout(
+            runner.getRemainingTimeout(), () -> abortQuery(PlanRunner.createTimeoutError()));
   }
 
   /** Runs {@code action} as a query without a result. Once it returns, no abort is recorded. */
@@ -99,6 +129,7 @@ final class RunningQuery implements BatchStream {
         environment.getStartTimeMillis(),
         TimeUnit.NANOSECONDS.toMillis((isClosed ? endNanos : System.nanoTime()) - startNanos),
         Stream.of(Counter.values()).map(runner::getCount).toList(),
+        environment.readsHiddenValues(),
         error == null ? null : error.getErrorCode().getSqlState(),
         error == null ? null : truncateText(String.valueOf(error.getMessage())));
   }
@@ -106,13 +137,22 @@ final class RunningQuery implements BatchStream {
   @Override
   public synchronized @Nullable Batch readBatch() {
     if (failure.isDone()) {
+      openQueries.discardPendingCancel();
       throw failure.join();
     }
-    Batch batch = isClosed ? null : runStep(rows::readBatch);
+    Batch batch = isClosed ? null : runStep(this::readRows);
     if (batch == null) {
       close();
     }
     return batch;
+  }
+
+  private @Nullable Batch readRows() {
+    if (firstReadAction instanceof Runnable action) {
+      firstReadAction = null;
+      action.run();
+    }
+    return rows.readBatch();
   }
 
   @Override
@@ -141,6 +181,7 @@ final class RunningQuery implements BatchStream {
       rows.close();
     } finally {
       rows = BatchStream.of(List.of());
+      firstReadAction = null;
       openQueries.removeQuery(this);
       service.getQueries().finishQuery(this, createSummary());
     }
@@ -160,6 +201,7 @@ final class RunningQuery implements BatchStream {
     } catch (RuntimeException | StackOverflowError exception) {
       LogLakeException error = ClientSession.convertFailure(exception);
       closeQuery(error);
+      openQueries.discardPendingCancel();
       throw error;
     }
   }

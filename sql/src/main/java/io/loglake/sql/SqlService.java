@@ -75,7 +75,7 @@ public final class SqlService {
     queries = new QueryRegistry(settings.get(QUERY_HISTORY_SIZE));
     sessions = new ClusterSessions(catalog, queries, settings.get(QUERY_HISTORY_SIZE));
     users = new UserDirectory(catalog);
-    systemTables = new SystemTables(catalog, objectStore, sessions, users, this::getIngest);
+    systemTables = new SystemTables(catalog, objectStore, sessions, this::getIngest);
     definitions = new DefinitionExecutor(this, () -> Optional.ofNullable(ingest), this::getIngest);
   }
 

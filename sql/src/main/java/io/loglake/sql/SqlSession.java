@@ -125,6 +125,14 @@ public interface SqlSession extends AutoCloseable {
     /** Executes with parameters boxed as {@code Vectors} defines. Blocks. */
     Result execute(List<@Nullable Object> parameters);
 
+    /**
+     * As {@link #execute}, for the Bind message of a plain query. It fixes the snapshot, but {@code
+     * statement_timeout} does not count the time until the first read of the result.
+     */
+    default Result executeDeferred(List<@Nullable Object> parameters) {
+      return execute(parameters);
+    }
+
     /** Executes a statement whose portal command is {@link PortalCommand.CopyIn}. Blocks. */
     default Result executeCopy(CopySource source) {
       throw new UnsupportedOperationException("The statement is not COPY FROM STDIN");

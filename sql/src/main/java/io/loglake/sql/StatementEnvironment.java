@@ -62,6 +62,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   private volatile UserAccount snapshotUser;
 
   private volatile ReadSet reads = new ReadSet();
+  private volatile boolean readsHiddenValues;
   private @Nullable PlanRunner runner;
   private boolean runsSubplans;
   private @Nullable ZoneId fixedZone;
@@ -105,7 +106,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   }
 
   List<TableSnapshot> listReadableTables() {
-    reads.recordRelationListing();
+    recordReadableRelationListing();
     return getSnapshot().getTables().stream()
         .filter(table -> canReadTable(table.getDefinition().tableId()))
         .toList();
@@ -129,8 +130,25 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   }
 
   List<ViewDefinition> listReadableViews() {
-    reads.recordRelationListing();
+    recordReadableRelationListing();
     return listViews().stream().filter(view -> canReadView(view.viewId())).toList();
+  }
+
+  /** The user's role and grants select the listed relations. */
+  private void recordReadableRelationListing() {
+    reads.recordRelationListing();
+    reads.addUser(user.name());
+  }
+
+  List<UserAccount> listAccounts() {
+    reads.recordUserListing();
+    return service.getUsers().listAccounts(getDefinitionSnapshot());
+  }
+
+  /** Returns the name of a table that a grant refers to, also if the user may not read it. */
+  Optional<String> findTableName(long tableId) {
+    reads.recordRelationListing();
+    return getSnapshot().findTable(tableId).map(table -> table.getDefinition().name());
   }
 
   private List<ViewDefinition> listViews() {
@@ -200,6 +218,16 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     return user.canReadView(viewId) && snapshotUser.canReadView(viewId);
   }
 
+  @Override
+  public void recordHiddenValueRead() {
+    readsHiddenValues = true;
+  }
+
+  /** Returns whether the statement's counters depend on rows that its user may not read. */
+  boolean readsHiddenValues() {
+    return readsHiddenValues;
+  }
+
   String setParameter(String name, @Nullable String value, boolean isLocal) {
     return commands.executeSetConfig(name, value, isLocal, user);
   }
@@ -251,6 +279,11 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   /** Lets the binder run uncorrelated scalar subqueries. */
   void enableSubplans() {
     runsSubplans = true;
+  }
+
+  /** Returns whether {@code snapshot_id} was set when the statement began. */
+  boolean isSnapshotPinned() {
+    return pinnedSnapshotId.isPresent();
   }
 
   /** Returns null if the statement has not read the catalog. */

@@ -10,6 +10,7 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.engine.memory.Cancellation;
 import io.loglake.engine.memory.QueryContext.Counter;
+import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.parser.StatementParser;
 import io.loglake.sql.plan.ColumnAllocator;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class SystemTables {
   private static final int RECENT_QUERY_COUNT = 10;
 
+  /** {@code table_name}, {@code table_oid} and {@code options} of {@code system.tables}. */
+  private static final Set<Integer> TABLE_DEFINITION_COLUMN_INDEXES = Set.of(0, 1, 8);
+
   private final Catalog catalog;
   private final SystemSchema schema = new SystemSchema();
 
@@ -37,7 +41,6 @@ final class SystemTables {
       Catalog catalog,
       ObjectStore objectStore,
       ClusterSessions sessions,
-      UserDirectory users,
       Supplier<IngestControl> ingest) {
     this.catalog = catalog;
     CatalogTables catalogTables = new CatalogTables(schema);
@@ -47,9 +50,9 @@ final class SystemTables {
         "keywords",
         "word text",
         _ -> StatementParser.listReservedWords().stream().map(word -> createRow(word)));
-    defineClusterTables(objectStore, sessions, users, ingest);
+    defineClusterTables(objectStore, sessions, ingest);
     defineQueryTable("recent_queries", sessions, RECENT_QUERY_COUNT);
-    catalogTables.defineGrantTables(users);
+    catalogTables.defineGrantTables();
     schema.defineTable(
         "cursors",
         "name text",
@@ -97,17 +100,34 @@ final class SystemTables {
                                         file.buckets().end(),
                                         toTimestamp(file.times().minMillis()),
                                         toTimestamp(file.times().maxMillis())))));
-    schema.defineTable(
+    schema.defineSource(
         "tables",
         "table_name text, table_oid oid, row_count int8, file_count int8, size_bytes int8, rejected_count int8, last_commit_at timestamptz, max_time timestamp, options map",
-        this::streamTableSummaries);
+        this::createTableSummarySource);
+  }
+
+  /** A plan that reads only the tables' definitions does not depend on their rows. */
+  private Relation createTableSummarySource(
+      StatementEnvironment environment, List<ColumnReference> outputs) {
+    return new Relation.Source(
+        outputs,
+        1000,
+        true,
+        indexes -> {
+          List<TableSnapshot> tables =
+              TABLE_DEFINITION_COLUMN_INDEXES.containsAll(indexes)
+                  ? environment.listReadableTables()
+                  : environment.readTableContents();
+          var source =
+              (Relation.Source)
+                  Relation.createSource(
+                      outputs, tables.size(), true, () -> streamTableSummaries(tables).iterator());
+          return source.opener().apply(indexes);
+        });
   }
 
   private void defineClusterTables(
-      ObjectStore objectStore,
-      ClusterSessions sessions,
-      UserDirectory users,
-      Supplier<IngestControl> ingest) {
+      ObjectStore objectStore, ClusterSessions sessions, Supplier<IngestControl> ingest) {
     defineQueryTable("queries", sessions, Integer.MAX_VALUE);
     schema.defineTable(
         "nodes",
@@ -130,8 +150,8 @@ final class SystemTables {
     schema.defineTable(
         "users",
         "user_name text, role text, query_limit int4, time_limit_ms int8, memory_limit_bytes int8",
-        _ ->
-            users.listAccounts().stream()
+        environment ->
+            environment.listAccounts().stream()
                 .map(
                     user ->
                         createRow(
@@ -205,6 +225,7 @@ final class SystemTables {
    * earlier one.
    */
   private Stream<List<@Nullable Object>> streamSnapshots(StatementEnvironment environment) {
+    var _ = environment.readTableContents();
     long lastSnapshotId =
         environment.getParameters().getSnapshotId().isPresent()
             ? Long.MAX_VALUE
@@ -223,8 +244,7 @@ final class SystemTables {
                     commit.metadataBytes()));
   }
 
-  private Stream<List<@Nullable Object>> streamTableSummaries(StatementEnvironment environment) {
-    List<TableSnapshot> snapshots = environment.readTableContents();
+  private Stream<List<@Nullable Object>> streamTableSummaries(List<TableSnapshot> snapshots) {
     Set<Long> versions =
         snapshots.stream().map(TableSnapshot::getVersion).collect(Collectors.toSet());
     Map<Long, Long> commitTimeBySnapshotId =
@@ -256,10 +276,15 @@ final class SystemTables {
             });
   }
 
-  /** A read-only user sees the text and the error message of its own queries only. */
+  /**
+   * A read-only user sees the text and the error message of its own queries only. A restricted user
+   * sees counters only of its own queries that read no hidden value.
+   */
   private static List<@Nullable Object> describeQuery(
       QueryRegistry.QuerySummary query, UserAccount viewer) {
-    boolean showsText = viewer.isAdmin() || viewer.getIdentity().equals(query.getUser());
+    boolean isOwnQuery = viewer.getIdentity().equals(query.getUser());
+    boolean showsText = viewer.isAdmin() || isOwnQuery;
+    boolean showsCounts = !viewer.isRestricted() || (isOwnQuery && !query.readsHiddenValues());
     return createRow(
         query.queryId(),
         query.userName(),
@@ -267,13 +292,13 @@ final class SystemTables {
         query.state(),
         query.snapshotId(),
         query.elapsedMillis(),
-        TimeUnit.NANOSECONDS.toMillis(query.getCount(Counter.CPU_NANOS)),
-        query.getCount(Counter.ROWS_SCANNED),
-        query.getCount(Counter.FILES_SCANNED),
-        query.getCount(Counter.REMOTE_BYTES),
+        showsCounts ? TimeUnit.NANOSECONDS.toMillis(query.getCount(Counter.CPU_NANOS)) : null,
+        showsCounts ? query.getCount(Counter.ROWS_SCANNED) : null,
+        showsCounts ? query.getCount(Counter.FILES_SCANNED) : null,
+        showsCounts ? query.getCount(Counter.REMOTE_BYTES) : null,
         query.startTimeMillis(),
-        query.getCount(Counter.CACHE_HITS),
-        query.getCount(Counter.CACHE_MISSES),
+        showsCounts ? query.getCount(Counter.CACHE_HITS) : null,
+        showsCounts ? query.getCount(Counter.CACHE_MISSES) : null,
         query.errorCode(),
         showsText ? query.errorMessage() : null,
         query.nodeId(),

@@ -309,6 +309,7 @@ final class Transaction {
         case Command.CreateTable create -> recordSkippedTarget(snapshot, create.name());
         case Command.AlterTable alter -> recordSkippedTarget(snapshot, alter.tableName());
         case Command.DropTable drop -> recordSkippedTarget(snapshot, drop.name());
+        case Command.DropUser drop -> reads.addUser(drop.name());
         default -> {}
       }
     }
@@ -469,6 +470,7 @@ final class Transaction {
     if (parameters.getValue("transaction_isolation").equals("serializable")) {
       reads.checkSameDefinitions(batch);
       reads.checkSameRelations(firstSnapshot, batch);
+      reads.checkSameUsers(firstSnapshot, batch);
       reads.getTableIds().forEach(tableId -> batch.requireUnchanged(tableId, snapshotId));
     }
     List<Long> existingTableIds =

@@ -94,14 +94,12 @@ final class UserDirectory {
                         "the session's user \"" + user.name() + "\" does not exist any more"));
   }
 
-  List<UserAccount> listAccounts() {
-    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      return Stream.concat(
-              Stream.of(ADMIN),
-              snapshot.getProperties(UserAccount.KEY_PREFIX).values().stream()
-                  .map(property -> UserAccount.decode(property.value())))
-          .toList();
-    }
+  List<UserAccount> listAccounts(CatalogSnapshot snapshot) {
+    return Stream.concat(
+            Stream.of(ADMIN),
+            snapshot.getProperties(UserAccount.KEY_PREFIX).values().stream()
+                .map(property -> UserAccount.decode(property.value())))
+        .toList();
   }
 
   static void validateCommand(Command.DefineUser command, boolean userExists) {

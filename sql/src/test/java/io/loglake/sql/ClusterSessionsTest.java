@@ -73,6 +73,7 @@ final class ClusterSessionsTest {
             0,
             0,
             List.of(),
+            false,
             null,
             null);
     byte[] reply = Json.encode(Collections.nCopies(queryCount, summary));

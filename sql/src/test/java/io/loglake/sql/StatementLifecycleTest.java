@@ -40,6 +40,30 @@ final class StatementLifecycleTest {
   }
 
   @Test
+  void cancelsTheNextStatementIfAnOpenResultReceivedTheRequest() {
+    session.prepareStatement("TABLE events", List.of()).execute(List.of());
+    session.cancelStatement();
+
+    assertErrorCode(session, "DROP TABLE events", ErrorCode.QUERY_CANCELED);
+    assertThat(queryRows(session, "TABLE events")).hasSize(10);
+  }
+
+  @Test
+  void timesOutADeferredQueryAfterItsFirstRead() {
+    assertThat(queryRows(session, "TABLE events")).hasSize(10);
+    queryRows(session, "SET statement_timeout = '1s'");
+    SqlSession.Result result =
+        session.prepareStatement("TABLE events", List.of()).executeDeferred(List.of());
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1200));
+
+    assertThat(result.rows().readBatch()).isNotNull();
+
+    assertThat(result.failure())
+        .succeedsWithin(TIMEOUT)
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.QUERY_CANCELED);
+  }
+
+  @Test
   void discardsCancelOfIdleSession() {
     session.cancelStatement();
     session.beginRequest();

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.config.Settings;
+import io.loglake.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,13 @@ final class TransactionBindingTest {
           BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE information_schema.columns | ALTER TABLE u ADD COLUMN c TEXT | INSERT INTO t VALUES (1); COMMIT
           BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE information_schema.views | DROP VIEW v | INSERT INTO t VALUES (1); COMMIT
           BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT to_regclass('n') | CREATE TABLE n AS TABLE t | INSERT INTO t VALUES (1); COMMIT
+          BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE pg_roles | CREATE USER bob PASSWORD 'secret' | CREATE USER eve PASSWORD 'secret'; COMMIT
+          BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE system.users | ALTER USER ann ROLE admin | INSERT INTO t VALUES (1); COMMIT
+          BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE system.grants | GRANT SELECT ON t TO ann | INSERT INTO t VALUES (1); COMMIT
+          BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE system.write_grants | GRANT INSERT ON t TO ann | INSERT INTO t VALUES (1); COMMIT
+          BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT has_table_privilege('ann', 't', 'SELECT') | GRANT SELECT ON t TO ann | INSERT INTO t VALUES (1); COMMIT
+          BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1; DROP USER IF EXISTS bob | CREATE USER bob PASSWORD 'secret' | INSERT INTO t VALUES (1); COMMIT
+          BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE system.snapshots | ALTER TABLE u SET (retention = '30d') | INSERT INTO t VALUES (1); COMMIT
           """)
   void failsIfANameStandsForSomethingElse(
       String earlierSql, String concurrentSql, String laterSql) {
@@ -69,6 +77,79 @@ final class TransactionBindingTest {
     statements.subList(0, statements.size() - 1).forEach(sql -> queryRows(session, sql));
 
     assertErrorCode(session, statements.getLast(), ErrorCode.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void readsUsersAndGrantsFromItsSnapshot() {
+    String sql = "SELECT user_name FROM system.users UNION ALL SELECT user_name FROM system.grants";
+    executeScript(session, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    executeScript(fixture.session, "CREATE USER bob PASSWORD 'secret'; GRANT SELECT ON t TO ann");
+
+    assertThat(queryRows(session, sql)).containsExactlyInAnyOrder("admin", "ann");
+    queryRows(session, "COMMIT");
+    assertThat(queryRows(session, sql)).containsExactlyInAnyOrder("admin", "ann", "ann", "bob");
+  }
+
+  @Test
+  void failsIfAGrantChangesTheTablesThatItsUserHasListed() {
+    fixture.queryRows("GRANT INSERT ON t TO ann");
+    SqlSession restricted = fixture.service.openSession("ann", Map.of());
+    executeScript(
+        restricted,
+        "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE system.relations; INSERT INTO t VALUES (1)");
+    fixture.queryRows("GRANT SELECT ON u TO ann");
+
+    assertErrorCode(restricted, "COMMIT", ErrorCode.SERIALIZATION_FAILURE);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SERIALIZABLE; TABLE system.grants; GRANT SELECT ON t TO ann; DROP USER ann | INSERT INTO u VALUES (1)
+          SERIALIZABLE; TABLE t; DROP USER IF EXISTS bob; INSERT INTO t VALUES (1) | CREATE USER bobby PASSWORD 'secret'
+          REPEATABLE READ; TABLE system.users; INSERT INTO t VALUES (1) | CREATE USER bob PASSWORD 'secret'
+          REPEATABLE READ; SELECT table_name FROM system.tables; TRUNCATE t | ALTER TABLE t SET (retention = '30d')
+          """)
+  void commitsBesideAChangeThatItDoesNotDependOn(String script, String concurrentSql) {
+    executeScript(session, "BEGIN ISOLATION LEVEL " + script);
+    fixture.queryRows(concurrentSql);
+
+    assertThat(session.prepareStatement("COMMIT", List.of()).execute(List.of()).command())
+        .isEqualTo("COMMIT");
+  }
+
+  @Test
+  void failsATruncationAfterReadingTheRowCountOfAChangedTable() {
+    executeScript(
+        session,
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT row_count FROM system.tables; TRUNCATE t");
+    fixture.queryRows("ALTER TABLE t SET (retention = '30d')");
+
+    assertErrorCode(session, "COMMIT", ErrorCode.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  @ExpectedFailure(value = "N316", message = "retry")
+  void commitsATruncationAfterReadingTheRowCountOfAnotherTable() {
+    executeScript(
+        session,
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT row_count FROM system.tables WHERE table_name = 'u'; TRUNCATE t");
+    fixture.queryRows("ALTER TABLE t SET (retention = '30d')");
+
+    assertThat(session.prepareStatement("COMMIT", List.of()).execute(List.of()).command())
+        .isEqualTo("COMMIT");
+  }
+
+  @Test
+  @ExpectedFailure(value = "N316", message = "retry")
+  void commitsAChangeOfItsOwnColumnBesideAnotherNewColumn() {
+    executeScript(session, "BEGIN; ALTER TABLE t ADD COLUMN c TEXT; ALTER TABLE t RENAME c TO d");
+    fixture.queryRows("ALTER TABLE t ADD COLUMN e TEXT");
+
+    assertThat(session.prepareStatement("COMMIT", List.of()).execute(List.of()).command())
+        .isEqualTo("COMMIT");
   }
 
   @Test

@@ -6,7 +6,6 @@ import io.loglake.integration.Programs;
 import io.loglake.integration.TestCluster;
 import io.loglake.integration.postgres.ReferencePostgres;
 import io.loglake.integration.postgres.StatementResult;
-import io.loglake.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -103,17 +102,20 @@ final class PortalTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N387", message = "C57014")
   void startsTheStatementTimeoutOfAPortalAtItsFirstExecute() {
     String script =
         """
         import time
         run_query("BEGIN; SET LOCAL statement_timeout = '3s'"); parse_statement('SELECT 1'); bind_portal(); send_sync()
+        send_message("P", "t\\0SELECT id + 41 FROM items" + "\\0" * 3); send_message("B", "q\\0t" + "\\0" * 7); send_sync()
+        other.execute("DELETE FROM items")
         time.sleep(4)
-        execute_portal(); send_sync()
+        execute_portal(); send_message("E", "q" + "\\0" * 5); send_sync()
         """;
 
-    assertThat(runScript(script, cluster.getSqlUrl())).doesNotContain("b'E'").contains("SELECT 1");
+    assertThat(runScript(script, cluster.getSqlUrl()))
+        .doesNotContain("b'E'")
+        .contains("SELECT 1", "\\x0242");
   }
 
   private static String runScript(String script, String url) {

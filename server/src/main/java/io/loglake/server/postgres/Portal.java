@@ -143,11 +143,20 @@ final class Portal implements AutoCloseable {
     if (failure != null) {
       throw failure;
     }
-    if (result == null) {
-      result = Objects.requireNonNull(query.statement()).execute(parameters);
-      var _ = result.failure().thenAcceptAsync(this::releaseFailedResult, releaseExecutor);
-    }
-    return result;
+    return result != null
+        ? result
+        : setResult(Objects.requireNonNull(query.statement()).execute(parameters));
+  }
+
+  /** Fixes the snapshot of a new portal's query, which runs from the first Execute or FETCH. */
+  void startDeferredQuery() {
+    setResult(Objects.requireNonNull(query.statement()).executeDeferred(parameters));
+  }
+
+  private SqlSession.Result setResult(SqlSession.Result newResult) {
+    result = newResult;
+    var _ = newResult.failure().thenAcceptAsync(this::releaseFailedResult, releaseExecutor);
+    return newResult;
   }
 
   /**

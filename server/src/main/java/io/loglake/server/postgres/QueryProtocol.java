@@ -455,7 +455,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
   private void startPortal(String name) {
     session.beginBatch();
     try {
-      portals.getPortal(name).startQuery();
+      portals.getPortal(name).startDeferredQuery();
     } catch (RuntimeException failure) {
       portals.closePortal(name);
       throw failure;

@@ -10,7 +10,6 @@ import io.loglake.engine.PlanExecutor;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.sql.RequestMemory;
 import io.loglake.sql.SqlService;
-import io.loglake.testing.ExpectedFailure;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.lang.reflect.InvocationHandler;
 import java.nio.charset.StandardCharsets;
@@ -30,7 +29,6 @@ class CancelRequestTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
 
   @Test
-  @ExpectedFailure(value = "N343", message = "[commits after the cancel request]")
   void runsNoFurtherStatementAfterACancelRequestDuringACommit() {
     // These statements scan no table, so they call only default methods.
     PlanExecutor executor =
@@ -51,6 +49,10 @@ class CancelRequestTest {
 
     assertThat(commitCount).hasPositiveValue();
     assertThat(commitCount.get() - 1).as("commits after the cancel request").isZero();
+
+    runQuery("INSERT INTO numbers VALUES (1)");
+
+    assertThat(commitCount).as("commits including the next request's").hasValue(2);
   }
 
   private ClientConnection openConnection(SqlService service) {

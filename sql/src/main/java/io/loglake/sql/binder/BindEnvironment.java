@@ -27,6 +27,9 @@ public interface BindEnvironment {
 
   boolean canReadView(long viewId);
 
+  /** Records that the statement reads a view of tables that the user may not read. */
+  void recordHiddenValueRead();
+
   /** Returns the names of the tables and views that the user may read. */
   List<String> listRelationNames();
 

@@ -125,6 +125,7 @@ record StoredRelations(Binder binder, BindEnvironment environment) implements Re
   }
 
   private BoundTable bindBehindBarrier(ViewDefinition view) {
+    environment.recordHiddenValueRead();
     try {
       BoundTable bound = bindView(view);
       return new BoundTable(Relation.Sort.createBarrier(bound.relation()), bound.fields());
