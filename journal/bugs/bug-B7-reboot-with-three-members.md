@@ -10,5 +10,7 @@
 
   B and C now hold the same bytes as if step 2 had committed nothing, which is the harmless case. A rule that continues there loses entries 11 to 20 here.
   [Other evidence](../design/catalog-recovery.md#a-reboot-while-another-of-three-members-is-down) does not separate the two in general.
+- **Continuing under a suspension is not safe either:** B and C could compare themselves with the store, as after a reboot of all machines. That finds every lost statement, because statements wait for a backup.
+  It misses the checkpoints since the last claim. Their rows were saved and seen, would vanish until Kafka is read again, and for good if its retention has passed. A minority of bad disks must not cause that.
 - **Test:** `CatalogRecoveryTest.recoversRebootedMemberOfThreeWhileAnotherStaysDown` is expected to fail. `keepsCommitsWhenDamagedMemberRestartsWithStaleMember` runs the losing sequence.
 - **Cost:** Availability. Five members continue in this case.

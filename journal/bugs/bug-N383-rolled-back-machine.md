@@ -1,8 +1,10 @@
-# N383: a catalog that is rolled back together with a blob disk can serve its old state (open)
+# N383: a catalog that was rolled back together with a blob disk served its old state
 
 - **Found by:** an independent model tester of the fix for LS11.
 - **How it showed:** One of three blob nodes was down during an `INSERT`. After a reboot of all machines, the disk of the only catalog member and a second blob node was rolled back, and the third blob node was paused. The catalog served without the row and acknowledged another. The later restore kept that state.
-- **Cause:** The ownership check lists claims and backups without allowing for a rolled-back blob disk.
-- **Fix:** None. With the stricter listing of a restore, a rebooted cluster would need all three blob nodes to start.
-- **Test:** `DiskAdmissionTest.rolledBackDiskDoesNotHideAClaimAfterAReboot`, an expected failure.
-- **Cost:** None.
+- **Cause:** [An absence was taken for proof](../design/catalog-ownership.md#what-an-absence-proves), twice. The check that ends a suspension listed claims and backups without allowing for a rolled-back blob disk. And a blob disk became *current* by matching the suspended catalog, so the two confirmed each other, and a stricter listing alone would have passed.
+- **Fix:** A suspended catalog lists as a restore does. A disk becomes current only beside a catalog in service.
+- **Test:** `RolledBackMachineTest`, which now also requires the refusal and the restore. `DiskAdmissionTest.rolledBackDiskDoesNotHideAClaimAfterAReboot` now calls the listing that a suspended catalog uses, after both disks are ready.
+- **Cost:** After a reboot of most catalog members and of the blob nodes, the catalog starts only with all of up to six blob nodes. An empty disk under the id of a lost node counts.
+- **Why no cheaper rule is safe:** Copy the disks of the catalog and of blob node 1 when blob node 3 stops. After the rollback, these three hold the same bytes as after a power failure at the time of the copy. Only node 2 tells the two apart.
+- **Option rejected:** The strict listing for every ownership check. A catalog in service is known to be current, and backups would wait for each rebooted blob node.

@@ -54,6 +54,10 @@ final class DiskAdmission {
     isAdmitted = true;
   }
 
+  boolean isCatalogSuspended() {
+    return catalog.isSuspended();
+  }
+
   /** Returns the id of the disk that the catalog admitted last for this node. */
   Optional<String> findAdmittedDiskId() {
     return catalog.findProperty(diskKey);

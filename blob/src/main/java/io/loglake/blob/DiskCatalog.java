@@ -17,6 +17,9 @@ public interface DiskCatalog {
   /** As {@link #visitRequiredPaths}, for the objects that only earlier snapshots use. */
   Set<String> visitReplacedPaths(Consumer<String> visitor);
 
+  /** Returns whether the catalog may be rolled back, and so may omit required paths. */
+  boolean isSuspended();
+
   Optional<String> findProperty(String key);
 
   /** Deletes the property if {@code value} is null. Returns false if it cannot be changed now. */

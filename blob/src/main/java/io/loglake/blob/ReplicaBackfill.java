@@ -160,6 +160,10 @@ final class ReplicaBackfill implements AutoCloseable {
       copyShare();
     }
     if (waitReason == null && (isVerifiedByCatalog || startedWithoutMarkers)) {
+      // A catalog and a disk that were rolled back together would confirm each other.
+      if (admission.isCatalogSuspended()) {
+        return false;
+      }
       disk.getWitness().markCurrent();
     }
     return isRecorded && waitReason == null && disk.getState().isCaughtUp();

@@ -168,6 +168,14 @@ final class StoreListing {
                   + " others and retry, or decommission those that are lost: prefix=%s, nodeIds=%s")
               .formatted(prefix, Iterables.limit(blockingNodeIds, 10)));
     }
+    // Too few nodes for a write cannot be the whole store. They may be blank disks beside an
+    // emptied catalog, which know no other member.
+    if (placement.findNodeShortage().orElse(null) instanceof String shortage
+        && responses.values().values().stream().allMatch(list -> list.objects().isEmpty())) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "A listing needs more blob nodes: %s: prefix=%s".formatted(shortage, prefix));
+    }
     return responses.values();
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,7 +62,6 @@ class BlankDiskTest {
 
   /** This listing is what tells an emptied catalog from a new one. */
   @Test
-  @ExpectedFailure(value = "N382", message = "the listing of a blank disk alone")
   void doesNotReportAStoreWithoutBackups() {
     assertThat(
             cluster

@@ -10,7 +10,6 @@ import com.google.common.primitives.Ints;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -391,7 +390,6 @@ class DiskAdmissionTest {
 
   /** A catalog that was rolled back with node 0 compares itself with this listing. */
   @Test
-  @ExpectedFailure(value = "N383", message = "the listing of the claims")
   void rolledBackDiskDoesNotHideAClaimAfterAReboot() throws Exception {
     String path = "catalog-claims/2";
     startWithObject(3);
@@ -403,17 +401,21 @@ class DiskAdmissionTest {
     Files.delete(cluster.getReplicaFile(0, path));
     Files.delete(cluster.getReplicaFile(0, path + BlobProtocol.MARKER_SUFFIX));
     cluster.deleteWitnesses();
+    cluster.catalog.isSuspended = true;
     cluster.startNode(2);
     cluster.startNode(0);
+    // Both disks have every object that the rolled-back catalog needs.
+    cluster.waitUntilReady();
+    Supplier<CompletableFuture<List<ObjectInfo>>> listing =
+        () -> cluster.store.listObjectsFromQuorum("catalog-claims/", Map.of());
 
-    assertThat(
-            cluster
-                .store
-                .listObjectsFromQuorum("catalog-claims/")
-                .handle((objects, failure) -> failure != null || objects.size() == 2)
-                .join())
-        .as("the listing of the claims fails or has both")
-        .isTrue();
+    assertThatThrownBy(() -> Futures.await(listing.get())).hasMessageContaining("[blob-1]");
+
+    cluster.startNode(1);
+    assertThat(Futures.await(listing.get())).extracting(ObjectInfo::path).contains(path);
+    cluster.catalog.isSuspended = false;
+    cluster.stopNodes(1);
+    waitUntil(() -> listing.get().handle((_, failure) -> failure == null).join());
   }
 
   @Test

@@ -14,6 +14,8 @@ final class MemoryDiskCatalog implements DiskCatalog {
 
   final Map<String, String> properties = new ConcurrentHashMap<>();
 
+  volatile boolean isSuspended;
+
   /** Runs in each check of the required paths, and may pass a further path to its visitor. */
   volatile Consumer<Consumer<String>> backupPathSource = _ -> {};
 
@@ -28,6 +30,11 @@ final class MemoryDiskCatalog implements DiskCatalog {
   public Set<String> visitReplacedPaths(Consumer<String> visitor) {
     replacedPaths.forEach(visitor);
     return Set.of();
+  }
+
+  @Override
+  public boolean isSuspended() {
+    return isSuspended;
   }
 
   @Override

@@ -28,6 +28,11 @@ record BlobDiskCatalog(CatalogClient catalog) implements DiskCatalog {
   }
 
   @Override
+  public boolean isSuspended() {
+    return catalog.isSuspended();
+  }
+
+  @Override
   public Optional<String> findProperty(String key) {
     return findVersionedProperty(key).map(Property::value);
   }

@@ -19,6 +19,11 @@ public final class EmptyDiskCatalog implements DiskCatalog {
   }
 
   @Override
+  public boolean isSuspended() {
+    return false;
+  }
+
+  @Override
   public Optional<String> findProperty(String key) {
     return Optional.empty();
   }

@@ -9,8 +9,11 @@ import io.loglake.catalog.state.Position;
 import io.loglake.catalog.state.Suspension;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ForwardingObjectStore;
 import io.loglake.core.storage.ObjectStore;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -49,9 +52,14 @@ public final class StoreOwnership {
   private void checkOwnership(boolean addsClaim) {
     Position position = stateMachine.getState().getPosition();
     String storageId = stateMachine.getState().getHeader().storageId();
-    var claimStore = new ClaimStore(objectStore, storageId);
+    // A later suspension changes the position, which fails the command.
+    ObjectStore store =
+        stateMachine.getState().getHeader().suspension() == null
+            ? objectStore
+            : new RollbackTolerantStore(objectStore);
+    var claimStore = new ClaimStore(store, storageId);
     List<Claim> storedClaims = claimStore.listClaims();
-    long backupSequence = findBackupSequence(storageId);
+    long backupSequence = findBackupSequence(store, storageId);
     String token = ObjectPaths.createRandomId(random);
     CommandResult result =
         submitter.apply(
@@ -69,8 +77,8 @@ public final class StoreOwnership {
   }
 
   /** A log that lost even its first entry has a new storage id, so any backup may be its own. */
-  private long findBackupSequence(String storageId) {
-    var backups = new CatalogBackups(objectStore);
+  private long findBackupSequence(ObjectStore store, String storageId) {
+    var backups = new CatalogBackups(store);
     Suspension suspension = stateMachine.getState().getHeader().suspension();
     long sequence = backups.findNewestSequence(storageId);
     return suspension != null && suspension.sequence() == 1
@@ -78,5 +86,17 @@ public final class StoreOwnership {
             .mapToLong(CatalogBackups::parseSequence)
             .reduce(sequence, Math::max)
         : sequence;
+  }
+
+  /** Lists as a restore does: blob disks may have been rolled back together with the catalog. */
+  private static final class RollbackTolerantStore extends ForwardingObjectStore {
+    RollbackTolerantStore(ObjectStore delegate) {
+      super(delegate);
+    }
+
+    @Override
+    public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
+      return listObjectsFromQuorum(prefix, Map.of());
+    }
   }
 }

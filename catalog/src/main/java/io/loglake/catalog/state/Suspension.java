@@ -17,7 +17,7 @@ public record Suspension(boolean needsRestore, String reason, long sequence) {
         ErrorCode.UNAVAILABLE,
         (needsRestore
                 ? "The catalog is suspended until `loglake catalog restore` is run: "
-                : "The catalog is suspended until it has been compared with the object store: ")
+                : "The catalog is suspended until it has been compared with the object store, which may need all blob nodes: ")
             + reason);
   }
 }

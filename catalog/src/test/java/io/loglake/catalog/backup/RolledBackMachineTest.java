@@ -1,5 +1,7 @@
 package io.loglake.catalog.backup;
 
+import static io.loglake.catalog.TestCluster.waitUntil;
+import static io.loglake.catalog.TestTables.assertFailsWith;
 import static io.loglake.catalog.TestTables.createTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +13,6 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ForwardingObjectStore;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,9 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The catalog's only member and a blob node share a disk, which is rolled back. */
 class RolledBackMachineTest {
-  /** It also passes if the client times out before the catalog serves. */
   @Test
-  @ExpectedFailure(value = "N391", message = "[the acknowledged table]", isRace = true)
   void servesNoStateThatLacksAnAcknowledgedTable(@TempDir Path directory) throws IOException {
     var store = new RolledBackStore();
     try (var cluster = new TestCluster(directory, 1, store).startAll()) {
@@ -42,11 +41,18 @@ class RolledBackMachineTest {
       cluster.deleteWitness(0);
       store.staleObjects = oldObjects;
 
-      try (CatalogSnapshot snapshot =
-          cluster.startAll().startClient("reader").openLatestSnapshot()) {
+      cluster.startAll().awaitLeader();
+      CatalogClient reader = cluster.startClient("reader", Map.of("catalog.request_timeout", "3s"));
+      waitUntil(() -> reader.getState().getHeader().isInitialized());
+
+      assertFailsWith(ErrorCode.UNAVAILABLE, reader::openLatestSnapshot);
+
+      store.staleObjects = List.of();
+      waitUntil(reader::needsRestore);
+      CatalogClient tool = cluster.startClient("tool");
+      tool.restoreBackup(null);
+      try (CatalogSnapshot snapshot = tool.openLatestSnapshot()) {
         assertThat(snapshot.findTable("acknowledged")).as("the acknowledged table").isPresent();
-      } catch (LogLakeException refusal) {
-        assertThat(refusal.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
       }
     }
   }

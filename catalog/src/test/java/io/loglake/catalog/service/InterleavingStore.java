@@ -3,6 +3,7 @@ package io.loglake.catalog.service;
 import io.loglake.core.storage.ForwardingObjectStore;
 import io.loglake.core.storage.ObjectStore;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -33,6 +34,12 @@ final class InterleavingStore extends ForwardingObjectStore {
 
   @Override
   public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
+    return listObjects(prefix);
+  }
+
+  @Override
+  public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(
+      String prefix, Map<String, String> expectedDiskIdsByNodeId) {
     return listObjects(prefix);
   }
 

@@ -58,10 +58,10 @@ public interface ObjectStore {
   }
 
   /**
-   * As {@link #listObjectsFromQuorum(String)}, for a restore. A store of blob nodes also counts the
-   * keys of {@code expectedDiskIdsByNodeId} among its nodes, except those that it knows to be
-   * decommissioned, and allows for rolled-back and replaced disks. An empty disk id matches every
-   * disk.
+   * As {@link #listObjectsFromQuorum(String)}, for a restore or a suspended catalog. A store of
+   * blob nodes also counts the keys of {@code expectedDiskIdsByNodeId} among its nodes, except
+   * those that it knows to be decommissioned, and allows for rolled-back and replaced disks. An
+   * empty disk id matches every disk.
    */
   default CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(
       String prefix, Map<String, String> expectedDiskIdsByNodeId) {
