@@ -11,10 +11,12 @@ so an outage of the store delays no start. With the same bucket at another endpo
 
 Looking for the catalog's backup in the store was the first idea, but a copy of the bucket has it. Storing the location in the catalog would forbid moving a stopped cluster to a copy of its bucket.
 No member objects if all are restarted with the same wrong bucket, so each also keeps its last store in `object-store.json`, and a new one must have claims of the same catalog.
-A copy with the same name at another endpoint passes for the bucket until it is `catalog.claim_interval` behind.
+
+The claims alone let a copy with the same name pass while it was under `catalog.claim_interval` behind, as a mirror always is. The process now also writes a probe object, which the member must list.
+Waiting for a newer claim would not exclude a mirror. Two buckets that replicate to each other within that one call still pass for one.
 
 **Test.** `S3StorageTest.refusesAProcessWithAnotherStore`.
 
-**Cost.** Two RPC methods, and a file in the data directory of a catalog member. A start waits up to 3 s if most members do not answer. If two members with different stores see only each other, either or both may refuse to start.
+**Cost.** A process with another endpoint needs write access, and waits while the bucket is full. A crash during the check leaves a probe of one byte. Three RPC methods, and a file in the data directory of a catalog member. A start waits up to 3 s if most members do not answer. If two members with different stores see only each other, either or both may refuse to start.
 
 **Retest** (independent model tester, restore and upgrade). A new endpoint for the same bucket worked after a restore. A wrong bucket was not tried.

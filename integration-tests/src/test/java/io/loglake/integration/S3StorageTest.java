@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ImmutableMap;
 import com.sun.net.httpserver.HttpServer;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
@@ -26,6 +27,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -156,21 +159,18 @@ class S3StorageTest {
   @Test
   void refusesAProcessWithAnotherStore(@TempDir Path directory) throws IOException, SQLException {
     // Any other server is a store without the cluster's latest claim.
-    HttpServer emptyStore =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    emptyStore.createContext(
-        "/",
-        exchange -> {
-          byte[] listing =
-              "<ListBucketResult><Name>checked</Name><KeyCount>0</KeyCount><IsTruncated>false</IsTruncated></ListBucketResult>"
-                  .getBytes(StandardCharsets.UTF_8);
-          try (exchange) {
-            exchange.sendResponseHeaders(200, listing.length);
-            exchange.getResponseBody().write(listing);
-          }
-        });
-    emptyStore.start();
-    try (TestCluster cluster =
+    HttpServer emptyStore = startListingServer(List::of);
+    var bucket =
+        new S3ObjectStore(
+            new Settings(
+                ImmutableMap.<String, String>builder()
+                    .putAll(SETTINGS)
+                    .put("s3.bucket", "checked")
+                    .buildKeepingLast()));
+    HttpServer mirror =
+        startListingServer(() -> Futures.await(bucket.listObjects("catalog-claims/")));
+    try (bucket;
+        TestCluster cluster =
             TestCluster.start(createOptions().withSetting("s3.bucket", "checked"));
         PortRange ports = PortRange.reserve()) {
       cluster.execute("CREATE TABLE imported AS SELECT 1 AS id");
@@ -182,7 +182,8 @@ class S3StorageTest {
           List.of(
               "s3.bucket=logs",
               "s3.bucket=",
-              "s3.endpoint=http://127.0.0.1:" + emptyStore.getAddress().getPort())) {
+              "s3.endpoint=http://127.0.0.1:" + emptyStore.getAddress().getPort(),
+              "s3.endpoint=http://127.0.0.1:" + mirror.getAddress().getPort())) {
         Files.writeString(configuration, settings + "\n" + setting);
         assertRefusesStore(importCommand);
       }
@@ -213,7 +214,42 @@ class S3StorageTest {
           .hasMessageContaining("nor a copy of it");
     } finally {
       emptyStore.stop(0);
+      mirror.stop(0);
     }
+  }
+
+  /** Starts an S3 server that lists {@code objects} for every prefix, and discards writes. */
+  private static HttpServer startListingServer(Supplier<List<ObjectInfo>> objects)
+      throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            if (!exchange.getRequestMethod().equals("GET")) {
+              exchange.getResponseHeaders().add("ETag", "\"discarded\"");
+              exchange.sendResponseHeaders(200, -1);
+              return;
+            }
+            byte[] listing =
+                objects.get().stream()
+                    .map(
+                        object ->
+                            "<Contents><Key>%s</Key><Size>1</Size></Contents>"
+                                .formatted(object.path()))
+                    .collect(
+                        Collectors.joining(
+                            "",
+                            "<ListBucketResult><IsTruncated>false</IsTruncated>",
+                            "</ListBucketResult>"))
+                    .getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(200, listing.length);
+            exchange.getResponseBody().write(listing);
+          }
+        });
+    server.start();
+    return server;
   }
 
   private static void assertRefusesStore(String... arguments) {

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -38,6 +39,8 @@ final class StoreCheck {
   private static final Logger LOG = LoggerFactory.getLogger(StoreCheck.class);
   private static final RpcMethod DESCRIBE_STORE = new RpcMethod("node.describe_store", false);
   private static final RpcMethod LIST_CLAIMS = new RpcMethod("node.list_claims", false);
+  private static final RpcMethod FIND_PROBE = new RpcMethod("node.find_probe", false);
+  private static final String PROBE_PREFIX = ObjectStore.CATALOG_PREFIX + "probes/";
   private static final String LAST_STORE_FILE = "object-store.json";
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -78,6 +81,13 @@ final class StoreCheck {
     server.registerHandler(
         DESCRIBE_STORE, _ -> CompletableFuture.completedFuture(Json.encode(location)));
     server.registerHandler(LIST_CLAIMS, _ -> listClaims().thenApply(Json::encode));
+    server.registerHandler(
+        FIND_PROBE,
+        request ->
+            connection
+                .getObjectStore()
+                .listObjects(PROBE_PREFIX + Json.decode(request, String.class))
+                .thenApply(objects -> Json.encode(!objects.isEmpty())));
     compareWithMembers();
   }
 
@@ -143,7 +153,7 @@ final class StoreCheck {
     BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
     for (String address : addresses) {
       var _ =
-          callMember(address, DESCRIBE_STORE, Location.class)
+          callMember(address, DESCRIBE_STORE, "", Location.class)
               .whenComplete((result, _) -> replies.add(new Reply(address, result)));
     }
     int equalCount = 0;
@@ -155,7 +165,9 @@ final class StoreCheck {
       }
       try {
         if (other.equals(location)
-            || (other.bucket.equals(location.bucket) && hasClaimsOf(reply.address))) {
+            || (other.bucket.equals(location.bucket)
+                && hasClaimsOf(reply.address)
+                && isProbeVisibleTo(reply.address))) {
           equalCount++;
         } else {
           differentReplies.add(reply);
@@ -182,9 +194,25 @@ final class StoreCheck {
    */
   private boolean hasClaimsOf(String address) {
     Set<String> ownPaths = new HashSet<>(Futures.await(listClaims()));
-    List<String> paths = List.of(Futures.await(callMember(address, LIST_CLAIMS, String[].class)));
+    List<String> paths =
+        List.of(Futures.await(callMember(address, LIST_CLAIMS, "", String[].class)));
     ownPaths.addAll(Futures.await(listClaims()));
     return ownPaths.containsAll(paths);
+  }
+
+  /**
+   * A recent or continuously updated copy has all claims, but what is written to it does not reach
+   * the member. Throws if this process's store refuses the write.
+   */
+  private boolean isProbeVisibleTo(String address) {
+    ObjectStore store = connection.getObjectStore();
+    String name = UUID.randomUUID().toString();
+    Futures.await(store.writeObject(PROBE_PREFIX + name, new byte[1]));
+    try {
+      return Futures.await(callMember(address, FIND_PROBE, name, Boolean.class));
+    } finally {
+      Futures.await(store.deleteObject(PROBE_PREFIX + name).exceptionally(_ -> null));
+    }
   }
 
   private CompletableFuture<List<String>> listClaims() {
@@ -194,10 +222,11 @@ final class StoreCheck {
         .thenApply(objects -> objects.stream().map(ObjectStore.ObjectInfo::path).toList());
   }
 
-  private <T> CompletableFuture<T> callMember(String address, RpcMethod method, Class<T> type) {
+  private <T> CompletableFuture<T> callMember(
+      String address, RpcMethod method, String argument, Class<T> type) {
     return connection
         .getRpcClient()
-        .call(address, method, new byte[0], CALL_TIMEOUT)
+        .call(address, method, Json.encode(argument), CALL_TIMEOUT)
         .thenApply(reply -> Json.decode(reply, type));
   }
 }
