@@ -61,3 +61,17 @@ objects into `blob.min_free_space`. [A9](../bugs/bug-A9-full-store-expiry.md) co
 
 A restore was one log entry of at most 5 MiB, and five tables of 25,000 files exceed that. Passing only the
 path would put I/O into the state machine. The backup is now staged in parts of 1 MiB.
+
+## What an absence proves
+
+N382, N383, N395 and the rest of LS10 and LS15 had one cause: something was acknowledged because no evidence against it was in reach.
+
+| Absence | Why it proved nothing | Rule |
+|---|---|---|
+| No newer claim or backup | The listed disks were rolled back with the catalog | A suspended catalog lists as a restore does, and vouches for no disk |
+| No backup at all | Too few blob nodes to be a store | Such a listing fails |
+| No user, view or table of that name | The catalog may await its restore | The drop is recorded, and the restore honors it |
+| No room for a backup | The restore cannot know of the drop | Nothing is acknowledged without a backup |
+| No claim that a bucket lacks | It is a recent copy | A write must reach the member |
+
+Where a new and an emptied cluster have the same bytes, no check at the time of the statement can work. The restore sees both histories, so the check is there.

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * and is not added.
  */
 public interface DefinitionBatch {
+  /** After more skipped drops, a catalog refuses to restore the backup of another one. */
+  int MAX_SKIPPED_DROP_COUNT = 1000;
+
   /** Includes this batch's changes. The id of a new table is provisional unless it was reserved. */
   Optional<TableDefinition> findTable(String name);
 
@@ -73,10 +76,8 @@ public interface DefinitionBatch {
   /** As {@link #requireUnchanged}, and also if ingest has added a row or a rejected record. */
   void requireNoAppends(long tableId, long snapshotId);
 
-  /**
-   * Makes even an empty batch fail while a full store refuses the backup of earlier transactions.
-   */
-  void requireBackup();
+  /** Declares that a {@code DROP ... IF EXISTS} of this batch did not find {@code name}. */
+  void recordSkippedDrop(DefinitionKind kind, String name);
 
   /**
    * Runs {@code check} before each attempt to submit this batch. If it throws, there is no further

@@ -126,10 +126,6 @@ public final class RowWriter {
               batch -> {
                 definitions.accept(batch);
                 changes.forEach(batch::changeFiles);
-                // A DELETE that finds no row may repeat one that no backup holds.
-                if (!prepared.isEmpty()) {
-                  batch.requireBackup();
-                }
               });
       if (!(result instanceof CommitResult.Conflict conflict)) {
         return;

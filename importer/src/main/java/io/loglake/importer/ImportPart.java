@@ -171,8 +171,6 @@ final class ImportPart implements AutoCloseable {
                     files.dataFiles(),
                     List.of(),
                     files.rejectedFiles()));
-          } else {
-            batch.requireBackup();
           }
         });
   }

@@ -1,7 +1,6 @@
 package io.loglake.sql;
 
 import com.google.common.primitives.Longs;
-import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.sql.parser.Command;
@@ -209,14 +208,6 @@ final class CommandExecutor {
     Long snapshotId = name.equals("snapshot_id") && value != null ? Longs.tryParse(value) : null;
     if (snapshotId != null) {
       checkSnapshotPrivilege(account);
-      try (CatalogSnapshot latest = service.getCatalog().openLatestSnapshot()) {
-        if (snapshotId > latest.getSnapshotId()) {
-          throw new LogLakeException(
-              ErrorCode.INVALID_PARAMETER_VALUE,
-              "snapshot %d does not exist yet; the latest is %d"
-                  .formatted(snapshotId, latest.getSnapshotId()));
-        }
-      }
       service.getCatalog().openSnapshot(snapshotId).close();
     }
   }

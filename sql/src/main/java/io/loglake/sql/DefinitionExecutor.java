@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.DefinitionKind;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -112,7 +113,10 @@ final class DefinitionExecutor {
             .recordTargets(
                 command, () -> addToBatch(batch, new PendingDefinition(command), _ -> {}, _ -> {}));
     if (targetIds.isEmpty()) {
-      return Optional.empty();
+      // A restore omits this user, so a savepoint must be able to discard the record of the drop.
+      return command instanceof Command.DropUser && snapshot.getTables().isEmpty()
+          ? Optional.of(new PendingDefinition(command))
+          : Optional.empty();
     }
     return Optional.of(
         new PendingDefinition(
@@ -305,6 +309,7 @@ final class DefinitionExecutor {
               "\"%s\" is a view: use DROP VIEW".formatted(drop.name()));
         }
         if (drop.ifExists() && batch.findTable(drop.name()).isEmpty()) {
+          batch.recordSkippedDrop(DefinitionKind.TABLE, drop.name());
           return false;
         }
         TableDefinition table = batch.getTable(drop.name());
@@ -320,6 +325,9 @@ final class DefinitionExecutor {
       case Command.DropUser drop -> {
         boolean userExists = UserDirectory.findStoredAccount(batch, drop.name()).isPresent();
         users.dropUser(batch, drop);
+        if (!userExists) {
+          batch.recordSkippedDrop(DefinitionKind.USER, drop.name());
+        }
         return userExists;
       }
     }

@@ -3,6 +3,7 @@ package io.loglake.sql;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.DefinitionKind;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.RowIdSet;
@@ -15,9 +16,11 @@ import io.loglake.sql.DefinitionExecutor.PendingDefinition;
 import io.loglake.sql.parser.Command;
 import io.loglake.sql.parser.SqlException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -29,6 +32,8 @@ final class TransactionChanges {
   private final SqlService service;
   private final LongConsumer definitionMemory;
   private final PendingChanges pending = new PendingChanges();
+  private final Set<String> skippedDropTableNames = new HashSet<>();
+  private boolean hasSkippedDefinition;
   private volatile @Nullable WriteMemory writeMemory;
 
   /** {@code definitionMemory} reserves bytes, or releases negative ones. */
@@ -104,11 +109,24 @@ final class TransactionChanges {
     service
         .getDefinitions()
         .validateDefinition(snapshot, pending.getDefinitions(), command)
-        .ifPresent(
+        .ifPresentOrElse(
             definition -> {
               definitionMemory.accept(estimateBytes(definition));
               pending.addDefinition(definition);
-            });
+            },
+            () -> recordSkippedDefinition(command));
+  }
+
+  private void recordSkippedDefinition(Command.Definition command) {
+    hasSkippedDefinition = true;
+    if (command instanceof Command.DropTable drop
+        && skippedDropTableNames.size() <= DefinitionBatch.MAX_SKIPPED_DROP_COUNT) {
+      skippedDropTableNames.add(drop.name());
+    }
+  }
+
+  private void addSkippedDrops(DefinitionBatch batch) {
+    skippedDropTableNames.forEach(name -> batch.recordSkippedDrop(DefinitionKind.TABLE, name));
   }
 
   /** Adds the writes that {@code statement} returns. If it fails, none of its changes stay. */
@@ -134,7 +152,7 @@ final class TransactionChanges {
    * changes nothing.
    */
   void awaitBackup() {
-    service.getCatalog().changeDefinitions(DefinitionBatch::requireBackup);
+    service.getCatalog().changeDefinitions(_ -> {});
   }
 
   /** Sets the reservation for the pending rows and those of the running statement. */
@@ -159,6 +177,10 @@ final class TransactionChanges {
 
   /** Keeps the first {@code entryCount} entries. */
   void truncateEntries(int entryCount) {
+    if (entryCount == 0) {
+      skippedDropTableNames.clear();
+      hasSkippedDefinition = false;
+    }
     while (getEntryCount() > entryCount) {
       if (pending.removeLastEntry() instanceof PendingDefinition definition) {
         definitionMemory.accept(-estimateBytes(definition));
@@ -244,12 +266,20 @@ final class TransactionChanges {
                           service
                               .getWriteCommitter()
                               .commitWrites(
-                                  writes, requirements.apply(builder), runner::checkCanceled)));
+                                  writes,
+                                  requirements.apply(builder.andThen(this::addSkippedDrops)),
+                                  runner::checkCanceled)));
     } else if (hasDefinitions()) {
       executor.executeTransaction(
           pending,
           caller,
-          builder -> service.getCatalog().changeDefinitions(requirements.apply(builder)));
+          builder ->
+              service
+                  .getCatalog()
+                  .changeDefinitions(requirements.apply(builder.andThen(this::addSkippedDrops))));
+    } else if (hasSkippedDefinition) {
+      // This also waits for a backup: the statement may repeat one that none holds yet.
+      service.getCatalog().changeDefinitions(this::addSkippedDrops);
     }
   }
 

@@ -2,6 +2,7 @@ package io.loglake.sql;
 
 import com.google.common.collect.Maps;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.DefinitionKind;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
@@ -111,6 +112,7 @@ final class ViewSchema {
         if (!command.ifExists()) {
           throw createUndefinedError(name);
         }
+        batch.recordSkippedDrop(DefinitionKind.VIEW, name);
       }
     }
     for (ViewDefinition view : droppedViews) {

@@ -9,6 +9,7 @@ import io.loglake.catalog.state.CatalogState;
 import io.loglake.catalog.state.Claim;
 import io.loglake.catalog.state.Command;
 import io.loglake.catalog.state.ObjectPaths;
+import io.loglake.catalog.state.SkippedDrops;
 import io.loglake.catalog.state.SnapshotState;
 import io.loglake.catalog.state.Suspension;
 import io.loglake.core.ErrorCode;
@@ -74,6 +75,7 @@ public final class CatalogRestorer {
     long earlierSequence = backups.findNewestSequence(storageId);
     // An unusable backup must fail before the claim, which suspends the previous owner.
     CatalogState.Image image = readImage(path, options);
+    var _ = SkippedDrops.applyDrops(state, image);
     renewalWaiter.run();
     List<Claim> claims = claimStore.listClaims();
     if (!earlierClaims.containsAll(claims)
@@ -110,6 +112,8 @@ public final class CatalogRestorer {
         backups.checkNewestBackup(finalPath.get(), image);
       }
     }
+    SkippedDrops.findDroppedUserKeys(state, image)
+        .forEach(key -> notices.add("Omitted a user that was dropped before the restore: " + key));
     submitImage(image, claim);
     // The replaced catalog had no tables. Its backups would make the next restore ambiguous.
     backups.deleteReplacedBackups(obsoletePaths);

@@ -272,7 +272,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
                 Uninterruptibles.sleepUninterruptibly(
                     claimInterval.multipliedBy(CLAIM_INTERVALS_PER_RESTORE)));
     restorer.getNotices().forEach(noticeListener);
-    confirmDurability(state.getIncarnation(), true);
+    confirmDurability(state.getIncarnation());
     return restoredPath;
   }
 

@@ -108,6 +108,7 @@ public abstract class AbstractCatalog implements Catalog {
       synchronizeActiveReplica();
       long latestId = state.getLatestSnapshot().snapshotId();
       if (snapshotId > latestId) {
+        checkNotEmptied();
         throw new LogLakeException(
             ErrorCode.INVALID_PARAMETER_VALUE,
             "Snapshot does not exist: snapshotId=%d, latestSnapshotId=%d"
@@ -407,8 +408,9 @@ public abstract class AbstractCatalog implements Catalog {
                   incarnation,
                   batch.getCancellationCheck());
       if (result.isApplied()) {
+        storeSkippedDrops(batch, incarnation);
         // An empty batch waits too, because it may repeat a statement whose backup failed.
-        confirmDurability(incarnation, batch.allowsFullStore());
+        confirmDurability(incarnation);
         return result;
       }
       // A file that moved to a manifest in the meantime is still live.
@@ -425,6 +427,17 @@ public abstract class AbstractCatalog implements Catalog {
     }
   }
 
+  /**
+   * The properties are no transaction, so the catalog still counts as unused, and refuses later
+   * statements once it finds a backup of its cluster.
+   */
+  private void storeSkippedDrops(TransactionBuilder batch, Incarnation incarnation) {
+    for (String key : SkippedDrops.selectNewKeys(state, batch.getSkippedDropNames())) {
+      // A conflict means that another statement has stored the key.
+      var _ = submitCommand(new Command.SetProperty(key, 0, ""), incarnation, () -> {});
+    }
+  }
+
   private TransactionBuilder buildBatch(Consumer<DefinitionBatch> builder) {
     var batch = new TransactionBuilder(state, 0);
     builder.accept(batch);
@@ -432,18 +445,15 @@ public abstract class AbstractCatalog implements Catalog {
   }
 
   /** Throws only {@code UNAVAILABLE}: any other code would mean that nothing was committed. */
-  protected void confirmDurability(Incarnation incarnation, boolean allowsFullStore) {
+  protected void confirmDurability(Incarnation incarnation) {
     try {
       awaitDefinitionBackup(incarnation);
     } catch (RuntimeException exception) {
-      if (LogLakeException.from(exception).getErrorCode() != ErrorCode.DISK_FULL
-          || !allowsFullStore) {
-        throw new LogLakeException(
-            ErrorCode.UNAVAILABLE,
-            "The change is in effect, but the object store has no catalog backup of it yet: "
-                + exception.getMessage(),
-            exception);
-      }
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "The change is in effect, but the object store has no catalog backup of it yet: "
+              + exception.getMessage(),
+          exception);
     }
   }
 

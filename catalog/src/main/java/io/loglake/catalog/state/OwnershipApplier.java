@@ -160,6 +160,7 @@ final class OwnershipApplier {
               CatalogState.Image.class);
     }
     restoreParts.clear();
+    Map<String, Catalog.Property> properties = SkippedDrops.applyDrops(state, backup);
     Claim claim = restore.claim();
     if (claim != null) {
       claims.replaceClaims(List.of(claim));
@@ -172,7 +173,6 @@ final class OwnershipApplier {
         computeFirstId.applyAsLong(
             Math.max(state.getNextSnapshotId(), backup.baseSnapshot().snapshotId()));
     List<TableState.Image> tables = backup.baseSnapshot().tables();
-    Map<String, Catalog.Property> properties = backup.properties();
     if (claim != null) {
       // Caches of running nodes compare versions, and may hold later ones than the backup.
       tables = tables.stream().map(table -> table.withVersion(snapshotId)).toList();

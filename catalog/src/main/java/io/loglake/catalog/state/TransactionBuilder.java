@@ -5,6 +5,7 @@ import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.catalog.Catalog.FileChange;
 import io.loglake.catalog.Catalog.Property;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.DefinitionKind;
 import io.loglake.catalog.Incarnation;
 import io.loglake.catalog.TableDefinitions;
 import io.loglake.core.ErrorCode;
@@ -43,8 +44,8 @@ final class TransactionBuilder implements DefinitionBatch {
   private final Set<String> readPrefixes = new HashSet<>();
   private final List<Command.TableRead> reads = new ArrayList<>();
   private final Map<Long, FileChange> fileChanges = new TreeMap<>();
+  private final Set<String> skippedDropNames = new HashSet<>();
   private boolean hasListedTables;
-  private boolean requiresBackup;
   private Runnable cancellationCheck = () -> {};
   private int tableCount;
   private long lastAssignedSnapshotId;
@@ -203,8 +204,11 @@ final class TransactionBuilder implements DefinitionBatch {
   }
 
   @Override
-  public void requireBackup() {
-    requiresBackup = true;
+  public void recordSkippedDrop(DefinitionKind kind, String name) {
+    // A catalog with tables refuses a restore.
+    if (snapshot.tables().isEmpty()) {
+      skippedDropNames.add(kind.qualifyName(name));
+    }
   }
 
   @Override
@@ -325,11 +329,8 @@ final class TransactionBuilder implements DefinitionBatch {
         && reads.isEmpty();
   }
 
-  boolean allowsFullStore() {
-    return !requiresBackup
-        && propertyCommands.isEmpty()
-        && fileChanges.isEmpty()
-        && tableCommands.stream().allMatch(Command.DropTable.class::isInstance);
+  Set<String> getSkippedDropNames() {
+    return skippedDropNames;
   }
 
   Command createCommand(long observedSequence, List<TableUpdate> fileUpdates) {

@@ -11,7 +11,7 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.Checkpoint.SourceRange;
 import io.loglake.catalog.CommitResult;
-import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.DefinitionKind;
 import io.loglake.catalog.RestoreOptions;
 import io.loglake.catalog.TestCluster;
 import io.loglake.catalog.TestTables;
@@ -28,7 +28,6 @@ import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange.Operation;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -258,7 +258,7 @@ class CatalogOwnershipTest {
 
       client.replaceFiles(tableId, Operation.COMPACT, keptFiles, List.of(merged));
       client.replaceFiles(tableId, Operation.RETENTION, files.subList(0, 1), List.of());
-      client.dropTable("dropped");
+      assertAppliedWithoutBackup(() -> client.dropTable("dropped"));
 
       waitUntil(() -> listPaths("tables/").size() <= 3);
       int refusedCount = store.refusedWriteCount.get();
@@ -295,21 +295,20 @@ class CatalogOwnershipTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N395", message = "[the table whose drop was acknowledged]")
   void restoreKeepsADropThatWasAcknowledgedOnAFullStore() {
     try (var cluster = startCluster("first", 1)) {
       CatalogClient client = cluster.startClient("writer");
       createTable(client, "dropped");
       store.isFull = true;
-      try {
-        client.dropTable("dropped");
-      } catch (LogLakeException exception) {
-        // A drop with an unknown outcome may be undone.
-        assertThat(exception.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
-        return;
-      }
+
+      assertAppliedWithoutBackup(() -> client.dropTable("dropped"));
+      // DROP TABLE IF EXISTS repeats the statement as an empty batch.
+      assertAppliedWithoutBackup(() -> client.changeDefinitions(_ -> {}));
+
+      store.isFull = false;
+      waitUntil(() -> client.getBackupSnapshotId() == 2);
+      client.changeDefinitions(_ -> {});
     }
-    store.isFull = false;
 
     try (var cluster = startCluster("second", 1)) {
       CatalogClient client = cluster.startClient("tool");
@@ -323,7 +322,6 @@ class CatalogOwnershipTest {
 
   /** No node of the second cluster has an id and address that the backup records. */
   @Test
-  @ExpectedFailure(value = "LS10", message = "[the user whose drop was acknowledged]")
   void restoreOntoNewNodesKeepsAnAcknowledgedDropOfAnAbsentUser() {
     // Both clusters bind their ports at once, so that their addresses differ.
     try (var first = startCluster("first", 1);
@@ -335,14 +333,7 @@ class CatalogOwnershipTest {
       first.stopAll();
 
       CatalogClient client = second.startAll().startClient("tool");
-      try {
-        client.changeDefinitions(
-            batch ->
-                batch.findProperty("user/ada").ifPresent(_ -> batch.setProperty("user/ada", null)));
-      } catch (LogLakeException exception) {
-        assertThat(exception).hasMessageContaining("loglake catalog restore");
-        return;
-      }
+      client.changeDefinitions(batch -> batch.recordSkippedDrop(DefinitionKind.USER, "ada"));
       client.restoreBackup(null);
 
       assertThat(client.findPropertyValue("user/ada"))
@@ -363,8 +354,7 @@ class CatalogOwnershipTest {
           operation == Operation.DELETE ? TestTables.listFiles(client, tableId) : List.of();
       store.isFull = true;
 
-      TestTables.assertFailsWith(
-          ErrorCode.UNAVAILABLE,
+      assertAppliedWithoutBackup(
           () ->
               client.commitTransaction(
                   batch ->
@@ -376,8 +366,7 @@ class CatalogOwnershipTest {
                               List.of(),
                               List.of(),
                               List.of()))));
-      TestTables.assertFailsWith(
-          ErrorCode.UNAVAILABLE, () -> client.commitTransaction(DefinitionBatch::requireBackup));
+      assertAppliedWithoutBackup(() -> client.commitTransaction(_ -> {}));
 
       waitUntil(() -> listPaths("tables/").isEmpty());
     }
@@ -398,7 +387,7 @@ class CatalogOwnershipTest {
       droppedPath = TestTables.listFiles(client, tableId).getFirst().path();
       store.isFull = true;
 
-      client.dropTable("events");
+      assertAppliedWithoutBackup(() -> client.dropTable("events"));
 
       waitUntil(() -> listPaths("tables/").equals(List.of(keptPath)));
     }
@@ -565,7 +554,15 @@ class CatalogOwnershipTest {
   }
 
   private static void createTableWithoutBackup(Catalog catalog, String name) {
-    assertThatThrownBy(() -> createTable(catalog, name)).hasMessageContaining("is in effect");
+    assertAppliedWithoutBackup(() -> createTable(catalog, name));
+  }
+
+  private static void assertAppliedWithoutBackup(ThrowingCallable change) {
+    assertThatThrownBy(change)
+        .hasMessageStartingWith("The change is in effect")
+        .isInstanceOfSatisfying(
+            LogLakeException.class,
+            failure -> assertThat(failure.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE));
   }
 
   private void saveRows(Catalog catalog, long startOffset, long endOffset) {
@@ -642,6 +639,12 @@ class CatalogOwnershipTest {
           ? CompletableFuture.failedFuture(
               new LogLakeException(ErrorCode.UNAVAILABLE, "Injected fault"))
           : listObjects(prefix).thenApply(objects -> addStaleObjects(objects, prefix));
+    }
+
+    @Override
+    public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(
+        String prefix, Map<String, String> expectedDiskIdsByNodeId) {
+      return listObjectsFromQuorum(prefix);
     }
 
     @Override

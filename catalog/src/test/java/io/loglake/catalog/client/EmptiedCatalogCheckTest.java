@@ -33,6 +33,10 @@ class EmptiedCatalogCheckTest {
       new EmptiedCatalogCheck(state, null, () -> cluster.objectStore).checkNewCluster(storageId);
       var check = new EmptiedCatalogCheck(state, self, () -> cluster.objectStore);
       assertFailsWith(ErrorCode.UNAVAILABLE, () -> check.checkNewCluster(storageId));
+
+      assertFailsWith(ErrorCode.INVALID_PARAMETER_VALUE, () -> other.openSnapshot(1));
+      CatalogClient restarted = cluster.startClient("client");
+      assertFailsWith(ErrorCode.UNAVAILABLE, () -> restarted.openSnapshot(1));
     }
   }
 }

@@ -1,0 +1,117 @@
+package io.loglake.catalog.backup;
+
+import static io.loglake.catalog.TestTables.createTable;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.DefinitionKind;
+import io.loglake.catalog.RestoreOptions;
+import io.loglake.catalog.TestCluster;
+import io.loglake.catalog.client.CatalogClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** An emptied catalog that shares no node with its backup acknowledges DROP ... IF EXISTS. */
+@Execution(ExecutionMode.CONCURRENT)
+class SkippedDropsTest {
+  private TestCluster cluster;
+  private CatalogClient client;
+
+  /** The backup has skipped drops of the names that were defined afterwards. */
+  @BeforeEach
+  void defineNames(@TempDir Path directory) {
+    cluster = new TestCluster(directory, 1);
+    cluster.settings.put("catalog.claim_interval", "200ms");
+    client = cluster.startAll().startClient("first");
+    skipDrop(DefinitionKind.TABLE, "events");
+    skipDrop(DefinitionKind.USER, "ada");
+    createTable(client, "events");
+    client.changeDefinitions(
+        batch ->
+            List.of("user/ada", "user/bob", "view/daily")
+                .forEach(key -> batch.setProperty(key, "")));
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void restoreOmitsDroppedUsersAndNeedsAFlagForADroppedTable() throws IOException {
+    emptyCatalog("second");
+    skipDrop(DefinitionKind.USER, "bob");
+    skipDrop(DefinitionKind.TABLE, "events");
+    skipDrop(DefinitionKind.TABLE, "unknown");
+
+    assertThatThrownBy(() -> client.restoreBackup(null)).hasMessageEndingWith("[table/events]");
+
+    List<String> notices = new ArrayList<>();
+    client.restoreBackup(new RestoreOptions(null, false, Set.of("events"), Set.of()), notices::add);
+    assertThat(client.getProperties("user/")).containsOnlyKeys("user/ada");
+    assertThat(client.getProperties("restore/skipped")).isEmpty();
+    assertThat(notices).anyMatch(notice -> notice.endsWith("user/bob"));
+  }
+
+  @Test
+  void restoresADroppedViewOnlyIntoACatalogThatWasEmptiedAgain() throws IOException {
+    emptyCatalog("second");
+    skipDrop(DefinitionKind.VIEW, "daily");
+
+    assertThatThrownBy(() -> client.restoreBackup(null)).hasMessageEndingWith("[view/daily]");
+
+    emptyCatalog("third");
+    client.restoreBackup(null);
+    assertThat(client.findPropertyValue("view/daily")).isPresent();
+  }
+
+  @Test
+  void refusesARestoreAfterTooManyNames() throws IOException {
+    emptyCatalog("second");
+    client.changeDefinitions(
+        batch ->
+            IntStream.rangeClosed(0, DefinitionBatch.MAX_SKIPPED_DROP_COUNT)
+                .forEach(index -> batch.recordSkippedDrop(DefinitionKind.TABLE, "table" + index)));
+
+    assertThat(client.getProperties("restore/skipped")).hasSize(1);
+    assertThatThrownBy(() -> client.restoreBackup(null)).hasMessageEndingWith("[*]");
+  }
+
+  @Test
+  void ignoresTheSkippedDropsOfTheRestoredCatalog() throws IOException {
+    cluster.stopAll();
+    cluster.copyDisk(0);
+    cluster.startAll();
+    createTable(client, "later");
+    cluster.stopAll();
+    cluster.rollBackDisk(0);
+    cluster.startAll();
+
+    client.restoreBackup(null);
+
+    assertThat(client.getProperties("user/")).containsOnlyKeys("user/ada", "user/bob");
+    assertThat(client.getState().getLatestSnapshot().tables()).hasSize(2);
+  }
+
+  private void skipDrop(DefinitionKind kind, String name) {
+    client.changeDefinitions(batch -> batch.recordSkippedDrop(kind, name));
+  }
+
+  private void emptyCatalog(String newNodeId) throws IOException {
+    client.close();
+    cluster.stopAll();
+    cluster.wipeDisk(0);
+    client = cluster.startAll().startClient(newNodeId);
+  }
+}
