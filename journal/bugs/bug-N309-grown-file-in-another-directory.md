@@ -7,6 +7,9 @@
 
 **Cause.** `FileIdentities` asks whether any row of the new file depends on the directory, and not whether one of the loaded prefix does.
 
-**Fix.** None yet. The comparison should end at the earlier import's record count.
+**Fix.** The comparison ends at the earlier import's record count. The check for rows that an earlier version saved without a directory's
+value had the same mistake, and ends there too.
 
-**Test.** `PartitionImportTest.loadsNoLineTwiceIfOnlyANewLineDependsOnTheDirectory`, expected to fail.
+**Test.** `PartitionImportTest.loadsNoLineTwiceIfOnlyANewLineDependsOnTheDirectory`, `loadsAGrownFileWhoseImportedPrefixDependsOnTheDirectory`.
+
+**Cost.** None.

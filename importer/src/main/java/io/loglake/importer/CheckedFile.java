@@ -145,7 +145,8 @@ final class CheckedFile implements ImportFile {
   }
 
   @Override
-  public boolean dependsOnDirectory(TableDefinition table, String name, String otherValue) {
+  public boolean dependsOnDirectory(
+      TableDefinition table, String name, String otherValue, int prefixRecordCount) {
     Map<String, String> otherValues = new HashMap<>(input.getDirectoryValues());
     otherValues.put(name, otherValue);
     RecordConverter own = input.findLayout(table).createConverter(table);
@@ -156,10 +157,11 @@ final class CheckedFile implements ImportFile {
             !Vectors.toRows(types, own.takeBatches().rows())
                 .equals(Vectors.toRows(types, other.takeBatches().rows()));
     AtomicBoolean isDifferent = new AtomicBoolean();
+    AtomicInteger nextIndex = new AtomicInteger();
     input.readRecords(
         table,
         (record, lineNumber) -> {
-          if (!isDifferent.get()) {
+          if (nextIndex.getAndIncrement() < prefixRecordCount && !isDifferent.get()) {
             own.addRecord(record, 0, record.length, 0, lineNumber, 0);
             other.addRecord(record, 0, record.length, 0, lineNumber, 0);
             isDifferent.set((own.isFull() || other.isFull()) && hasOtherRows.getAsBoolean());

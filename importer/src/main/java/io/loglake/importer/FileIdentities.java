@@ -20,8 +20,10 @@ import java.util.SortedMap;
 final class FileIdentities {
   private final TableDefinition table;
   private final Map<String, Boolean> fillsColumnByName = new HashMap<>();
-  private final Map<Map.Entry<ImportFile, String>, Boolean> dependsOnDirectory = new HashMap<>();
+  private final Map<DependencyKey, Boolean> dependsOnDirectory = new HashMap<>();
   private final ImmutableListMultimap<SortedMap<String, String>, ImportFile> filesByDirectories;
+
+  private record DependencyKey(ImportFile file, String directoryName, int prefixRecordCount) {}
 
   /** What a file is to an imported one. */
   enum Relation {
@@ -36,12 +38,14 @@ final class FileIdentities {
    * @param keyValues the directories from which its key derives
    * @param values its known directories
    * @param hasAllValues false if an earlier version has not stored all directories
+   * @param recordCount its records. The later ones of a grown file do not identify it.
    */
   record Origin(
       String fileName,
       SortedMap<String, String> keyValues,
       SortedMap<String, String> values,
-      boolean hasAllValues) {}
+      boolean hasAllValues,
+      int recordCount) {}
 
   /** {@code files} are those of one command. */
   FileIdentities(TableDefinition table, List<ImportFile> files) {
@@ -103,8 +107,10 @@ final class FileIdentities {
       boolean isInBoth = originValue != null && values.containsKey(name);
       boolean fillsColumn = fillsColumnByName.computeIfAbsent(name, this::fillsColumn);
       if (originValue != null && isInBoth && fillsColumn) {
+        int recordCount = Math.min(origin.recordCount, file.getRecordCount());
         if (dependsOnDirectory.computeIfAbsent(
-            Map.entry(file, name), _ -> file.dependsOnDirectory(table, name, originValue))) {
+            new DependencyKey(file, name, recordCount),
+            _ -> file.dependsOnDirectory(table, name, originValue, recordCount))) {
           return Relation.OTHER_PARTITION;
         }
       } else if (isInBoth || fillsColumn) {

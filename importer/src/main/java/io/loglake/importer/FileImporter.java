@@ -300,9 +300,11 @@ public final class FileImporter {
       return;
     }
     TableDefinition table = history.getTable().getDefinition();
+    int recordCount = earlierStates.getLast().content().recordCount();
     for (HivePartitions.Directory directory :
         Set.copyOf(HivePartitions.matchColumns(table, input.getDirectoryValues()).values())) {
-      if (file.dependsOnDirectory(table, directory.name(), HivePartitions.NULL_VALUE)) {
+      if (file.dependsOnDirectory(
+          table, directory.name(), HivePartitions.NULL_VALUE, recordCount)) {
         String message =
             "the rows that an earlier version saved from it lack the value of the directory %s=%s; delete the file's rows, and, %s"
                 .formatted(directory.name(), directory.value(), ImportHistory.NEW_ID_HINT);

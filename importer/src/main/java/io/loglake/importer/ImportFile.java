@@ -13,8 +13,12 @@ sealed interface ImportFile permits CheckedFile, ParquetImportFile {
 
   boolean isRejected(int recordIndex);
 
-  /** Returns whether any row would differ if the directory {@code name} had {@code otherValue}. */
-  boolean dependsOnDirectory(TableDefinition table, String name, String otherValue);
+  /**
+   * Returns whether a row of the first {@code prefixRecordCount} records would differ if the
+   * directory {@code name} had {@code otherValue}.
+   */
+  boolean dependsOnDirectory(
+      TableDefinition table, String name, String otherValue, int prefixRecordCount);
 
   /** Offers the records to {@code sink} in order. */
   void loadRecords(TableDefinition table, Sink sink);

@@ -416,7 +416,11 @@ final class ImportHistory {
           && entry.state().content().digest() == null) {
         origins.add(
             new Origin(
-                entry.state().content().fileName(), values, values, !values.equals(linkValues)));
+                entry.state().content().fileName(),
+                values,
+                values,
+                !values.equals(linkValues),
+                file.getRecordCount()));
       }
     }
     return origins;
@@ -427,7 +431,7 @@ final class ImportHistory {
    */
   private static Origin describeOrigin(ImportState.Content content) {
     if (content.directoryValues() instanceof SortedMap<String, String> values) {
-      return new Origin(content.fileName(), values, values, true);
+      return new Origin(content.fileName(), values, values, true, content.recordCount());
     }
     SortedMap<String, String> values = new TreeMap<>();
     try {
@@ -435,7 +439,7 @@ final class ImportHistory {
     } catch (InvalidParquetException | InvalidPathException _) {
       // Unknown directories match those of any file.
     }
-    return new Origin(content.fileName(), new TreeMap<>(), values, false);
+    return new Origin(content.fileName(), new TreeMap<>(), values, false, content.recordCount());
   }
 
   private String formatTextKey(String digest, SortedMap<String, String> directoryValues) {

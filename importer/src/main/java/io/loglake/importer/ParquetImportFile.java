@@ -234,7 +234,8 @@ final class ParquetImportFile implements ImportFile {
   }
 
   @Override
-  public boolean dependsOnDirectory(TableDefinition table, String name, String otherValue) {
+  public boolean dependsOnDirectory(
+      TableDefinition table, String name, String otherValue, int prefixRecordCount) {
     Set<Column> columns = HivePartitions.matchColumns(table, Map.of(name, otherValue)).keySet();
     AtomicBoolean isFilled = new AtomicBoolean();
     openFile(

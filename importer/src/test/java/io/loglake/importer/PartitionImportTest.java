@@ -12,7 +12,6 @@ import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.importer.FileImporter.Result;
 import io.loglake.ingest.TableProperties;
-import io.loglake.testing.ExpectedFailure;
 import io.loglake.writer.TestCluster;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -84,7 +83,6 @@ class PartitionImportTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N309", message = "distinct rows")
   void loadsNoLineTwiceIfOnlyANewLineDependsOnTheDirectory() throws Exception {
     importPaths(Files.writeString(writeFile("id=1/x.json"), "{\"id\":1}\n"));
 
@@ -93,6 +91,16 @@ class PartitionImportTest {
             writeFile("id=2/x.json"), "{\"id\":1}\n{\"geo\":{\"country\":\"de\"}}\n"));
 
     assertThat(readRows()).as("distinct rows").containsExactly("[1, null]", "[2, de]");
+  }
+
+  @Test
+  void loadsAGrownFileWhoseImportedPrefixDependsOnTheDirectory() throws Exception {
+    String prefix = "{\"geo\":{\"country\":\"de\"}}\n";
+    importPaths(Files.writeString(writeFile("id=1/x.json"), prefix));
+
+    importPaths(Files.writeString(writeFile("id=2/x.json"), prefix + "{\"id\":3}\n"));
+
+    assertThat(readRows()).containsExactly("[1, de]", "[2, de]", "[3, null]");
   }
 
   @Test
