@@ -1,14 +1,18 @@
 package io.loglake.importer;
 
 import io.loglake.core.table.Column;
+import io.loglake.core.table.FieldPath;
 import io.loglake.core.table.TableSchema;
+import io.loglake.importer.parquet.JsonText;
 import io.loglake.ingest.json.ColumnMatcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -39,6 +43,10 @@ final class CsvHeaderFinder {
   private final ColumnMatcher matcher;
   private final CsvRowEncoder encoder;
   private final Consumer<String> warningConsumer;
+  private final boolean hasPathColumns;
+
+  /** The lines on which the last value of a cell index was the first name of a PATH. */
+  private final Map<Integer, Long> pathNameLineNumbersByIndex = new HashMap<>();
 
   CsvHeaderFinder(
       InputFile file,
@@ -56,6 +64,7 @@ final class CsvHeaderFinder {
                 ? List.of('\t', ',', ';', '|')
                 : List.of(',', ';', '\t', '|');
     columns = schema.columns().stream().filter(column -> !column.isHidden()).toList();
+    hasPathColumns = columns.stream().anyMatch(column -> column.path() != null);
     matcher = new ColumnMatcher(schema.columns());
   }
 
@@ -175,10 +184,14 @@ final class CsvHeaderFinder {
             < current.columns().size() - Collections.frequency(current.columns(), null)) {
       return null;
     }
-    // The first names of PATHs, such as "page" or "user", are also ordinary values.
+    // The first names of nested PATHs, such as "page" or "user", are also ordinary values.
     CsvHeader next =
         CsvHeader.matchNames(
-            lineNumber, current.separator(), cells, matcher, current.names()::contains);
+            lineNumber,
+            current.separator(),
+            cells,
+            matcher,
+            name -> current.names().contains(name) || isWholePath(name));
     if (next.countKnownColumns() == 0) {
       return null;
     }
@@ -208,15 +221,57 @@ final class CsvHeaderFinder {
         !isValidRow && (hasAllColumns || !keepsIndexes || !next.listUnknownNames().isEmpty());
     if ((isCompleteHeader || hasMostlyColumns || isInvalidRowWithNames)
         && (current.lineNumber() > 0 || (isCompleteHeader && lineNumber == 1))) {
-      throw file.createError(
-          "line %d may be a row or the header of another export; remove the line, split the file there, or remove the first header and pass --columns"
-              .formatted(lineNumber));
+      throw createAmbiguityError(lineNumber);
     }
     if (hasAllColumns || hasMostlyColumns) {
       warningConsumer.accept(
           "line %d holds column names, but is read as a row".formatted(lineNumber));
     }
     return null;
+  }
+
+  /**
+   * Must be called for each row. Throws if the row may be a header with the first names of PATHs:
+   * it names all columns of {@code current}, or the next value below such a name is JSON.
+   */
+  void requireNoPathHeader(CsvHeader current, List<String> cells, long lineNumber) {
+    if (!hasPathColumns || current.lineNumber() == 0) {
+      return;
+    }
+    for (int index = 0; index < cells.size(); index++) {
+      if (!cells.get(index).isBlank()
+          && pathNameLineNumbersByIndex.remove(index) instanceof Long nameLineNumber
+          && nameLineNumber > current.lineNumber()
+          && JsonText.isObjectOrArray(cells.get(index))) {
+        throw createAmbiguityError(nameLineNumber);
+      }
+    }
+    CsvHeader next = CsvHeader.matchNames(lineNumber, current.separator(), cells, matcher);
+    if (next.pathIndexes().isEmpty()) {
+      return;
+    }
+    if (current.countKnownColumns() > 1
+        && current.columns().stream()
+            .filter(Objects::nonNull)
+            .allMatch(
+                column ->
+                    next.columns().contains(column) || next.pathIndexes().containsKey(column))) {
+      throw createAmbiguityError(lineNumber);
+    }
+    next.pathIndexes().values().forEach(index -> pathNameLineNumbersByIndex.put(index, lineNumber));
+  }
+
+  private boolean isWholePath(String name) {
+    return matcher.listPathColumns(name).stream()
+        .anyMatch(
+            column ->
+                FieldPath.parse(Objects.requireNonNull(column.path())).getNestedSteps().isEmpty());
+  }
+
+  private RuntimeException createAmbiguityError(long lineNumber) {
+    return file.createError(
+        "line %d may be a row or the header of another export; remove the line, split the file there, or remove the first header and pass --columns"
+            .formatted(lineNumber));
   }
 
   /** Returns whether a line with one column name is the title above a header with more. */

@@ -35,8 +35,22 @@ class CsvHeaderFinderTest {
                   new Catalog.ColumnDefinition("clicks", DataType.BIGINT, true)),
               Map.of());
 
+  private static final TableDefinition PATH_TABLE =
+      new LocalCatalog()
+          .createTable(
+              "visits",
+              List.of(
+                  new Catalog.ColumnDefinition("city", DataType.VARCHAR, true, false, "town.name"),
+                  new Catalog.ColumnDefinition(
+                      "country", DataType.VARCHAR, true, false, "geo.code"),
+                  new Catalog.ColumnDefinition("zip", DataType.VARCHAR, true, false, "geo.zip"),
+                  new Catalog.ColumnDefinition("lane", DataType.VARCHAR, true, false, "street"),
+                  new Catalog.ColumnDefinition("flat", DataType.VARCHAR, true, false, "unit")),
+              Map.of());
+
   private final List<String> warnings = new ArrayList<>();
   private String fileName = "input";
+  private TableDefinition table = TABLE;
   @TempDir private Path directory;
 
   @ParameterizedTest
@@ -225,6 +239,31 @@ class CsvHeaderFinderTest {
     assertThat(warnings).singleElement().asString().contains("without a name");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "city,country/Lyon,FR/town,geo/{},{}",
+        "city,country/Lyon,FR/town,geo",
+        "country,zip/FR,1/geo,note/,x",
+        "city,country/Lyon,FR/geo,note/,x/{},y",
+        "city/Lyon/town/{}",
+        "city,country/Lyon,FR/street,unit/Main,1"
+      })
+  void refusesALaterHeaderWithOnlyTheFirstNamesOfPaths(String text) {
+    table = PATH_TABLE;
+
+    assertThatThrownBy(() -> readCities(text))
+        .hasMessageContaining("line 3 may be a row or the header");
+  }
+
+  @Test
+  void readsTheFirstNameOfAPathAsAValueAbovePlainText() throws IOException {
+    table = PATH_TABLE;
+
+    assertThat(readCities("city,country/town,FR/Osaka,geo/{},JP"))
+        .containsExactly("town FR", "Osaka geo", "{} JP");
+  }
+
   private List<String> readCities(String text) throws IOException {
     return readCities(text, ImportOptions.DEFAULTS);
   }
@@ -234,7 +273,7 @@ class CsvHeaderFinderTest {
     List<String> cities = new ArrayList<>();
     new InputFile(fileName, file, options)
         .readRecords(
-            TABLE,
+            table,
             (record, _) -> {
               JsonNode fields = Json.decode(record, JsonNode.class);
               cities.add(fields.path("city").asText() + " " + fields.path("country").asText());
