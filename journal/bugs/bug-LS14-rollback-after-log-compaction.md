@@ -27,3 +27,8 @@ million striped records had no stop. But a clean leader change stopped an intact
 came from batches whose newest records the first replica had removed. A span now starts again after a gap or a rewritten batch. That also
 ends an older false stop, at a replica that had not compacted the last batch at all. Tests: `acceptsAReplicaThatIsLessCompacted`,
 `acceptsANewerBatchInAGapOfTheReplicaThatWasRead`.
+
+**No fix exists for the remainder.** A reader learns of a log only by the topic id, the leader epochs, and the offsets and batches that it still has. A rollback
+that reuses the epoch changes none of these but the batches. After retention has removed all below the position, an intact log gives the same responses, so a
+reader that stops for one stops for both, and that is every idle partition of a topic with retention. For the compacted case the reader would need
+a checksum of every record that it has read. Expected to fail: `ReadSpanTest.reportsARollbackThatLeftNoNewerBatchBelowThePosition`.

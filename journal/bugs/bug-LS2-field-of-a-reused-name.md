@@ -22,3 +22,7 @@ adding and dropping it once more claims it.
 
 **Retest** (independent model tester). A new `PATH` column with a renamed column's old name took that name, although no field reaches it by
 name, so the field was stored nowhere. It now takes names only from other `PATH` columns (`FieldMatchingTest.keepsAFormerNameThatAPathColumnTakes`).
+
+**No fix exists for the remainder.** An earlier version's `DROP COLUMN` erased the name. After `RENAME a TO b`, the statements `ADD a`, `DROP a` and the statements
+`ADD x`, `DROP x` left equal definitions, yet the field `a` must be ignored after the first and fill `b` after the second. Ignoring it after both would lose a producer's values.
+Files name the column only until they are merged, and only if rows were saved meanwhile. Expected to fail: `FieldMatchingTest.ignoresTheFieldOfAColumnThatAnEarlierVersionDropped`.

@@ -16,3 +16,8 @@ Refusing every such file would refuse the documented exports with trailing separ
 
 **Retest** (independent model tester). A fully quoted file with trailing separators was refused. The check now skips a file whose header is
 quoted, because its writer would quote a value with a separator.
+
+**No fix exists for the remainder.** Under `order_id,note,amount`, the line `1,room,12,` is the note `room` and the amount 12 from a program that ends each row
+with a separator, and the note `room,12` without an amount from one that does not quote. The bytes are equal, so any reader misreads or refuses one of the
+two. A refusal would end the documented import of every such export with a text column, to protect a file in which each row has exactly one such value.
+Expected to fail: `InputFileTest.refusesRowsThatAreAllShiftedByAnUnquotedSeparatorInText`.

@@ -13,6 +13,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Vectors;
 import io.loglake.ingest.json.EpochUnit;
 import io.loglake.ingest.json.RecordConverter;
+import io.loglake.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -315,6 +316,14 @@ class InputFileTest {
       })
   void refusesRowsThatMayAllBeShiftedByAnUnquotedSeparator(String text) {
     assertThatThrownBy(() -> readRows(text)).hasMessageContaining("may be one value");
+  }
+
+  /** The note is a,b and the amount is empty. The file is also one with trailing separators. */
+  @Test
+  @ExpectedFailure(value = "WA18", message = "Expecting code to raise a throwable")
+  void refusesRowsThatAreAllShiftedByAnUnquotedSeparatorInText() {
+    assertThatThrownBy(() -> readRows("order_id,note,amount\n1,room,12,\n"))
+        .hasMessageContaining("may be one value");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static io.loglake.ingest.fetch.BatchFetcherTest.waitForResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.table.SourcePosition;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -57,6 +58,32 @@ class ReadSpanTest {
                       !(result instanceof FetchResult.Failed
                           || result instanceof FetchResult.Idle)))
           .isInstanceOf(isRolledBack ? FetchResult.Diverged.class : FetchResult.Batches.class);
+    }
+  }
+
+  /**
+   * The log was rolled back to offset 1, and its new batch at offset 3 was then trimmed or
+   * compacted. An intact log can give the same responses.
+   */
+  @ParameterizedTest
+  @CsvSource({"4:z:42, 4", "0:a:10 1:x:20 4:z:42, 0"})
+  @ExpectedFailure(value = "LS14", message = "FetchResult.Diverged")
+  void reportsARollbackThatLeftNoNewerBatchBelowThePosition(String log, long logStartOffset)
+      throws IOException {
+    FakeBroker broker = startBroker("0:a:10 1:bc:30 3:d:15");
+    try (BatchFetcher fetcher = startFetcher()) {
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(0L, 1L, 3L);
+
+      broker.logStartOffset = logStartOffset;
+      broker.restartWithLog(parseLog(log));
+
+      assertThat(
+              waitForResult(
+                  fetcher,
+                  result ->
+                      !(result instanceof FetchResult.Failed
+                          || result instanceof FetchResult.Idle)))
+          .isInstanceOf(FetchResult.Diverged.class);
     }
   }
 

@@ -13,6 +13,7 @@ import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
+import io.loglake.testing.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
@@ -105,6 +106,19 @@ class FieldMatchingTest {
     }
 
     assertThat(convertRecords(table, fields)).containsExactly(expected);
+  }
+
+  @Test
+  @ExpectedFailure(value = "LS2", message = "{b=1}")
+  void ignoresTheFieldOfAColumnThatAnEarlierVersionDropped() {
+    TableDefinition table =
+        TableDefinitions.createTable(1, "t", List.of(ID, defineColumn("a")), Map.of());
+    table =
+        TableDefinitions.addColumn(
+            TableDefinitions.renameColumn(table, "a", "b"), defineColumn("a"));
+
+    assertThat(convertRecords(TableDefinitions.dropColumn(table, "a"), "\"a\":1"))
+        .containsExactly("{}");
   }
 
   @Test
