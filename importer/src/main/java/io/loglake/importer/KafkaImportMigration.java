@@ -149,7 +149,7 @@ final class KafkaImportMigration {
 
   /** Waits for the end of the import's open transaction. The offset may have expired. */
   private Optional<OffsetAndMetadata> readGroupOffset(TableSnapshot table, String key) {
-    if (!(topics.findTopic(SourceTopics.getTopicName(table.getDefinition())).orElse(null)
+    if (!(topics.findConfirmedTopic(SourceTopics.getTopicName(table.getDefinition())).orElse(null)
         instanceof SourceTopics.Topic topic)) {
       return Optional.empty();
     }

@@ -8,6 +8,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.ingest.fetch.LeaderEpochs;
 import io.loglake.ingest.fetch.LogReader;
 import java.time.Clock;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -77,6 +79,7 @@ public final class SourceTopics implements AutoCloseable {
   private static final Duration VISIBILITY_DELAY = Duration.ofMillis(20);
   private static final Duration PLACEMENT_RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration AUTHENTICATION_RETRY_DELAY = Duration.ofSeconds(5);
+  private static final Duration REFUSED_CALL_RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
   private static final int CALL_TIMEOUT_MILLIS = 15_000;
   private static final int ATTEMPT_TIMEOUT_MILLIS = 3_000;
@@ -93,7 +96,13 @@ public final class SourceTopics implements AutoCloseable {
   private volatile boolean hasAuthenticationFailed;
 
   /** An existing topic. A re-created topic has another {@code topicId}. */
-  public record Topic(String name, String topicId, int partitionCount) {}
+  public record Topic(String name, String topicId, int partitionCount) {
+    public List<TopicPartition> listPartitions() {
+      return IntStream.range(0, partitionCount)
+          .mapToObj(partition -> new TopicPartition(name, partition))
+          .toList();
+    }
+  }
 
   public SourceTopics(Settings settings, Catalog catalog) {
     this(settings, catalog, Admin::create);
@@ -208,11 +217,64 @@ public final class SourceTopics implements AutoCloseable {
   }
 
   /**
-   * Returns whether the catalog's Kafka cluster, and not only a node of another, lacks the topic.
+   * Returns whether the catalog's Kafka cluster, and not only a stale broker or a node of another
+   * cluster, lacks the topic {@code topicId}. It may have another one named {@code name}.
    */
-  public boolean isTopicMissing(String name) {
+  public boolean isTopicDeleted(String name, String topicId) {
     waitForRegisteredCluster();
-    return findTopic(name).isEmpty();
+    if (findConfirmedTopic(name).filter(topic -> topic.topicId().equals(topicId)).isPresent()) {
+      return false;
+    }
+    requireController(name);
+    return LeaderEpochs.fetchHighestEpochs(createClientProperties(), name, topicId).isEmpty();
+  }
+
+  /**
+   * Like {@link #findTopic}, which asks one broker, but returns nothing only if the controller does
+   * not report the topic either.
+   */
+  public Optional<Topic> findConfirmedTopic(String name) {
+    Optional<Topic> topic = findTopic(name);
+    if (topic.isPresent() || !isReportedByController(name)) {
+      return topic;
+    }
+    return Optional.of(
+        waitForPartitions(name, 1)
+            .orElseThrow(
+                () ->
+                    new LogLakeException(
+                        ErrorCode.UNAVAILABLE,
+                        "Topic %s exists, but a Kafka broker's metadata lacks it; retry"
+                            .formatted(name))));
+  }
+
+  /** Throws unless the controller answers. Otherwise every broker that answers may be stale. */
+  public void requireController(String topicName) {
+    isReportedByController(topicName);
+  }
+
+  /**
+   * Validates a creation, which brokers forward to the controller. It checks the name before the
+   * replica count and its policies, but reports no topic without the Create permission.
+   */
+  private boolean isReportedByController(String name) {
+    try {
+      retryAfterTimeouts(
+          CALL_TIMEOUT_MILLIS,
+          timeoutMillis ->
+              getAdmin()
+                  .createTopics(
+                      List.of(new NewTopic(name, 1, (short) 1)),
+                      new CreateTopicsOptions().validateOnly(true).timeoutMs(timeoutMillis))
+                  .all());
+      return false;
+    } catch (LogLakeException exception) {
+      if (exception.getErrorCode() != ErrorCode.INVALID_CONFIGURATION
+          || exception.getCause() instanceof AuthenticationException) {
+        throw exception;
+      }
+      return exception.getCause() instanceof TopicExistsException;
+    }
   }
 
   /**
@@ -555,15 +617,23 @@ public final class SourceTopics implements AutoCloseable {
     return timeouts;
   }
 
-  /** {@code request} receives the timeout of its attempt in milliseconds. */
+  /**
+   * Also retries a refused login, which another broker may accept. {@code request} receives the
+   * timeout of its attempt in milliseconds.
+   */
   private <T> T retryAfterTimeouts(long timeoutMillis, IntFunction<KafkaFuture<T>> request) {
     Iterator<Integer> timeouts = splitTimeout(timeoutMillis).iterator();
     while (true) {
       try {
         return awaitResult(request.apply(timeouts.next()));
       } catch (LogLakeException exception) {
-        if (!(exception.getCause() instanceof TimeoutException) || !timeouts.hasNext()) {
+        boolean isRefused = exception.getCause() instanceof AuthenticationException;
+        if (!(isRefused || exception.getCause() instanceof TimeoutException)
+            || !timeouts.hasNext()) {
           throw exception;
+        }
+        if (isRefused) {
+          Uninterruptibles.sleepUninterruptibly(REFUSED_CALL_RETRY_DELAY);
         }
       }
     }

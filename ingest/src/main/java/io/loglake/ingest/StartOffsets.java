@@ -89,12 +89,15 @@ final class StartOffsets {
   }
 
   /**
-   * Kafka also finds transaction markers, which have the broker's time even among records with
-   * their producers' times. The search then continues in the log.
+   * Kafka also finds aborted records, and transaction markers, which have the broker's time even
+   * among records with their producers' times. The search then continues in the log.
    */
   private static List<Long> findOffsetsAtTime(
       SourceTopics topics, SourceTopics.Topic topic, long timeMillis, List<Long> endOffsets) {
     List<Long> found = listAllOffsets(topics, topic, OffsetSpec.forTimestamp(timeMillis));
+    List<Long> stableOffsets =
+        requireAllOffsets(
+            topic, topics.getOffsets().listOffsets(topic, OffsetSpec.latest(), OFFSET_TIMEOUT));
     long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
     List<Long> offsets = new ArrayList<>();
     try (LogReader reader = topics.openReader(topic, OFFSET_TIMEOUT);
@@ -112,11 +115,12 @@ final class StartOffsets {
                     .formatted(topic.name(), SEARCH_TIMEOUT.toSeconds(), partition, offset));
           }
           long firstOffset = offset;
-          for (FetchResult.SourceBatch batch : reader.fetchBatches(partition, offset)) {
+          for (FetchResult.SourceBatch batch :
+              offset < stableOffsets.get(partition)
+                  ? reader.fetchStableBatches(partition, offset)
+                  : reader.fetchBatches(partition, offset)) {
             RecordBatch header = batch.header();
-            if (matches.isEmpty()
-                && !header.isControlBatch()
-                && header.maxTimestamp() >= timeMillis) {
+            if (matches.isEmpty() && batch.isVisible() && header.maxTimestamp() >= timeMillis) {
               decoder.decodeBatch(
                   header,
                   batch.bytes(),

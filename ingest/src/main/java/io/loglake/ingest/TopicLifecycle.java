@@ -53,7 +53,7 @@ public final class TopicLifecycle {
       return;
     }
     StartOffsets.waitForStartTime(options.start());
-    SourceTopics.Topic topic = topics.findTopic(options.kafkaTopic()).orElse(null);
+    SourceTopics.Topic topic = topics.findConfirmedTopic(options.kafkaTopic()).orElse(null);
     if (topic == null) {
       if (options.start() instanceof TopicStart.AtOffsets) {
         throw new LogLakeException(

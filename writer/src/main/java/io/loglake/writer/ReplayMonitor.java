@@ -59,29 +59,30 @@ final class ReplayMonitor {
     if (!SourceTopics.hasTopic(table)) {
       return true;
     }
-    // A deleted topic stops the table. That of a table without positions is created again.
-    if (!table.getSourcePositions().isEmpty()
-        && topics.isTopicMissing(SourceTopics.getTopicName(table.getDefinition()))) {
+    Map<Integer, SourcePosition> positions = table.getSourcePositions();
+    Optional<String> topicId = positions.values().stream().findAny().map(SourcePosition::topicId);
+    // A deleted or replaced topic stops the table. That of a table without positions is created
+    // again.
+    if (topicId.isPresent()
+        && topics.isTopicDeleted(SourceTopics.getTopicName(table.getDefinition()), topicId.get())) {
       return true;
     }
     EndOffsets end =
         endOffsetsByReplay.computeIfAbsent(replay, _ -> fetchEndOffsets(table).orElse(null));
-    if (end == null) {
+    if (end == null || !end.topicId().equals(topicId.orElse(end.topicId()))) {
+      endOffsetsByReplay.remove(replay);
       return false;
     }
     // A RESUME INGEST is in a backup, so the lost catalog had read nothing past a stop either.
     Set<Integer> stoppedPartitions = StoppedPartition.findAll(catalog, table).keySet();
-    Map<Integer, SourcePosition> positions = table.getSourcePositions();
-    return positions.values().stream()
-            .anyMatch(position -> !position.topicId().equals(end.topicId()))
-        || end.offsetsByPartition().entrySet().stream()
-            .allMatch(
-                offset ->
-                    stoppedPartitions.contains(offset.getKey())
-                        || offset.getValue()
-                            <= (positions.get(offset.getKey()) instanceof SourcePosition position
-                                ? position.nextOffset()
-                                : 0));
+    return end.offsetsByPartition().entrySet().stream()
+        .allMatch(
+            offset ->
+                stoppedPartitions.contains(offset.getKey())
+                    || offset.getValue()
+                        <= (positions.get(offset.getKey()) instanceof SourcePosition position
+                            ? position.nextOffset()
+                            : 0));
   }
 
   /** Returns nothing unless the current leader of every partition answers. */
@@ -92,7 +93,8 @@ final class ReplayMonitor {
   }
 
   private Optional<EndOffsets> fetchEndOffsets(SourceTopics.Topic topic) {
-    // The stable offset of a deposed leader can be too low.
+    // The stable offset of a deposed leader can be too low, and only current brokers reveal it.
+    topics.requireController(topic.name());
     Map<Integer, Long> currentOffsets =
         topics.getOffsets().listCurrentEndOffsets(topic, Map.of(), OFFSET_TIMEOUT);
     Map<Integer, Long> stableOffsets =

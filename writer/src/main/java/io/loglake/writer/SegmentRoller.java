@@ -84,7 +84,7 @@ final class SegmentRoller {
     Optional<SourceTopics.Topic> topic =
         context
             .topics()
-            .findTopic(SourceTopics.getTopicName(table.getDefinition()))
+            .findConfirmedTopic(SourceTopics.getTopicName(table.getDefinition()))
             .filter(context.topics()::isOwnedTopic);
     if (topic.isEmpty()) {
       rolledVersion.compareAndSet(rolled.version(), table.getErasureVersion());

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
 /** A topic, and the last stable offset of each partition whose leader has answered. */
@@ -22,12 +21,7 @@ record TopicSample(SourceTopics.Topic topic, Map<Integer, Long> endOffsets) {
         Map.copyOf(
             Maps.transformValues(topicsByName, topic -> new TopicSample(topic, new HashMap<>())));
     List<TopicPartition> partitions =
-        topicsByName.values().stream()
-            .flatMap(
-                topic ->
-                    IntStream.range(0, topic.partitionCount())
-                        .mapToObj(partition -> new TopicPartition(topic.name(), partition)))
-            .toList();
+        topicsByName.values().stream().flatMap(topic -> topic.listPartitions().stream()).toList();
     topics
         .getOffsets()
         .listStableOffsets(partitions, OFFSET_TIMEOUT)

@@ -64,7 +64,7 @@ final class TopicTrimmer {
     if (!TrimOwnership.allowsTrimming(context.catalog(), context.node().settings())) {
       if (warningLimiter.tryAcquire()) {
         LOG.warn(
-            "Topics are not trimmed, because this catalog may have been restored from a copy of the object store. If the original cluster is gone, set retention.ms on them");
+            "Topics are not trimmed, because this catalog may have been restored from a copy of the object store. Deleted rows stay in them. If the original cluster is gone for good, run: loglake catalog adopt-topics");
       }
       return;
     }
@@ -119,7 +119,7 @@ final class TopicTrimmer {
         }
         try {
           Optional<SourceTopics.Topic> foundTopic =
-              context.topics().findTopic(tablesOfTopic.getKey());
+              context.topics().findConfirmedTopic(tablesOfTopic.getKey());
           foundTopic.ifPresent(context.topics()::completeCreation);
           foundTopic
               .filter(context.topics()::isOwnedTopic)

@@ -9,12 +9,15 @@ import io.loglake.core.config.Settings;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.StoppedPartition;
-import io.loglake.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsResult;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +34,13 @@ class ReplayMonitorTest {
   @AfterAll
   static void stopCluster() {
     cluster.close();
+  }
+
+  /** A monitor would check the replays of the other tests too. */
+  @AfterEach
+  void deleteReplays() {
+    ReplayProgress.listAll(cluster.catalog)
+        .forEach(replay -> replay.deleteProperty(cluster.catalog));
   }
 
   @Test
@@ -91,7 +101,6 @@ class ReplayMonitorTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N308", message = "replay is pending")
   void waitsIfOnlyAStaleBrokerLacksTheTopic() {
     long tableId = createPendingTable("unknown", 1);
     String topicId = cluster.topics.findTopic("unknown").orElseThrow().topicId();
@@ -99,17 +108,59 @@ class ReplayMonitorTest {
         tableId, Map.of(), Map.of(0, new SourcePosition(topicId, 0, 0)));
     var missing = cluster.topics.getAdmin().describeTopics(List.of("missing"));
 
+    updateReplaysWithResult("describeTopics", missing);
+
+    assertThat(getReplay(tableId).isPending()).as("replay is pending").isTrue();
+  }
+
+  @Test
+  void waitsIfOnlyAStaleBrokerHasAnEarlierTopicOfTheName() {
+    long tableId = createPendingTable("replaced", 1);
+    var earlier = cluster.topics.getAdmin().describeTopics(List.of("replaced"));
+    String earlierId =
+        Futures.await(earlier.allTopicNames()).values().iterator().next().topicId().toString();
+    Futures.await(cluster.topics.getAdmin().deleteTopics(List.of("replaced")).all());
+    TestCluster.waitUntil(
+        "the topic is deleted", () -> cluster.topics.findTopic("replaced").isEmpty());
+    String topicId =
+        cluster.topics.getOrCreateTopic(cluster.getTable("replaced").getDefinition()).topicId();
+    cluster.catalog.resetSourcePositions(
+        tableId, Map.of(), Map.of(0, new SourcePosition(topicId, 0, 0)));
+
+    updateReplaysWithResult("describeTopics", earlier);
+
+    assertThat(getReplay(tableId).isPending()).isTrue();
+    assertThat(cluster.topics.isTopicDeleted("replaced", earlierId)).isTrue();
+  }
+
+  /** A broker that is cut off still names itself as the leader, and reports its old end offset. */
+  @Test
+  void trustsNoEndOffsetWhileTheControllerIsUnreachable() {
+    long tableId = createPendingTable("cut_off", 1);
+    String topicId = cluster.topics.findTopic("cut_off").orElseThrow().topicId();
+    cluster.catalog.resetSourcePositions(
+        tableId, Map.of(), Map.of(0, new SourcePosition(topicId, 100, 0)));
+    var timeout = new KafkaFutureImpl<CreateTopicsResult.TopicMetadataAndConfig>();
+    timeout.completeExceptionally(new TimeoutException("No controller"));
+
+    updateReplaysWithResult("createTopics", new CreateTopicsResult(Map.of("cut_off", timeout)) {});
+    assertThat(getReplay(tableId).isPending()).isTrue();
+
+    new ReplayMonitor(cluster.catalog, cluster.topics).updateReplays();
+    assertThat(getReplay(tableId).isPending()).isFalse();
+  }
+
+  /** Every call of the admin client's method {@code methodName} returns {@code result}. */
+  private static void updateReplaysWithResult(String methodName, Object result) {
     try (SourceTopics stale =
         new SourceTopics(
             Settings.DEFAULTS,
             cluster.catalog,
             properties ->
                 WriterTest.intercept(
-                    Admin.class, Admin.create(properties), "describeTopics", (_, _) -> missing))) {
+                    Admin.class, Admin.create(properties), methodName, (_, _) -> result))) {
       new ReplayMonitor(cluster.catalog, stale).updateReplays();
     }
-
-    assertThat(getReplay(tableId).isPending()).as("replay is pending").isTrue();
   }
 
   private static long createPendingTable(String name, int partitionCount) {

@@ -16,7 +16,6 @@ import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.TopicLifecycle;
 import io.loglake.ingest.TopicOwnership;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -180,7 +179,6 @@ class SourceTopicsTest {
 
   /** Each checkpoint checks the topic id in this way, on an arbitrary broker. */
   @Test
-  @ExpectedFailure(value = "N184", message = "Authentication failed")
   void findsATopicAlthoughTheFirstBrokerRefusesTheLogin() {
     cluster.createTable("refused_once", 1);
     var refusal = new KafkaFutureImpl<TopicDescription>();

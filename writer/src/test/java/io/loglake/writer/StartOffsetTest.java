@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.AbstractOptions;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -601,7 +602,10 @@ class StartOffsetTest {
               Admin.class,
               (_, method, arguments) -> {
                 boolean timesOut =
-                    method.getName().equals(methodName) && isFirstCall.getAndSet(false);
+                    method.getName().equals(methodName)
+                        && !(arguments[arguments.length - 1] instanceof CreateTopicsOptions creation
+                            && creation.shouldValidateOnly())
+                        && isFirstCall.getAndSet(false);
                 if (timesOut
                     && arguments[arguments.length - 1] instanceof AbstractOptions<?> options) {
                   options.timeoutMs(10);

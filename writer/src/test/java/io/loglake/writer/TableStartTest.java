@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -163,6 +164,62 @@ class TableStartTest {
     cluster.startWriter("a");
 
     cluster.assertIds("backfill", LongStream.range(7, 10));
+  }
+
+  @Test
+  void startsAtNoAbortedRecord() {
+    cluster.createForeignTopic("aborted", Map.of());
+    Instant startTime = Instant.now().minus(Duration.ofDays(1));
+    try (var producer = cluster.createProducer(Map.of("transactional.id", "aborted"))) {
+      producer.initTransactions();
+      for (int id = 0; id < 3; id++) {
+        producer.beginTransaction();
+        byte[] value = ("{\"id\":" + id + "}").getBytes(StandardCharsets.UTF_8);
+        long timeMillis = startTime.plusSeconds(id == 1 ? -1 : 1).toEpochMilli();
+        Futures.await(producer.send(new ProducerRecord<>("aborted", 0, timeMillis, null, value)));
+        if (id == 0) {
+          producer.abortTransaction();
+        } else {
+          producer.commitTransaction();
+        }
+      }
+    }
+    createTable("aborted", Map.of("kafka_start", startTime.toString()));
+
+    cluster.startWriter("a");
+
+    cluster.assertIds("aborted", LongStream.of(2));
+  }
+
+  @Test
+  void startsAtTheLatestOffsetIfAStaleBrokerLacksTheTopic() {
+    cluster.createForeignTopic("stale", Map.of());
+    cluster.produceIds("stale", 1, 0, 2);
+    var missing = cluster.topics.getAdmin().describeTopics(List.of("missing"));
+    AtomicBoolean isFirstCall = new AtomicBoolean(true);
+    try (SourceTopics stale =
+        new SourceTopics(
+            Settings.DEFAULTS,
+            cluster.catalog,
+            properties ->
+                WriterTest.intercept(
+                    Admin.class,
+                    Admin.create(properties),
+                    "describeTopics",
+                    (call, _) -> isFirstCall.getAndSet(false) ? missing : call.call()))) {
+      cluster.catalog.changeDefinitions(
+          batch ->
+              addCreation(
+                  new TopicLifecycle(cluster.catalog, stale),
+                  batch,
+                  "stale",
+                  Map.of("kafka_start", "latest")));
+    }
+    cluster.produceIds("stale", 1, 2, 4);
+
+    cluster.startWriter("a");
+
+    cluster.assertIds("stale", LongStream.range(2, 4));
   }
 
   @Test
@@ -339,6 +396,11 @@ class TableStartTest {
   }
 
   private void addCreation(DefinitionBatch batch, String name, Map<String, String> options) {
+    addCreation(lifecycle, batch, name, options);
+  }
+
+  private static void addCreation(
+      TopicLifecycle lifecycle, DefinitionBatch batch, String name, Map<String, String> options) {
     batch.createTable(
         name, List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)), options);
     lifecycle.prepareCreate(batch.getTable(name), batch, _ -> {});

@@ -76,6 +76,7 @@ public final class BatchFetcher implements AutoCloseable {
   private final List<Runnable> responseHandlers = new ArrayList<>();
   private final List<FetchResult> results = new ArrayList<>();
   private boolean isLookupMode;
+  private boolean isCommittedLookup;
   private boolean checksMarkers = true;
 
   /**
@@ -98,7 +99,7 @@ public final class BatchFetcher implements AutoCloseable {
     connections = new BrokerConnections(clientProperties, topicName, memoryAcquirer);
     metadata = connections.metadata;
     client = connections.client;
-    replicas = new ReplicaSelector(metadata, client);
+    replicas = new ReplicaSelector(metadata, client, cursors.values());
     failures = new FailureHandler(metadata, replicas, this::addResult);
     markers = new MarkerVerifier(failures, allowsGaps, this::addResult);
     prober = new ReplicaProber(replicas, failures, markers, allowsGaps);
@@ -119,6 +120,11 @@ public final class BatchFetcher implements AutoCloseable {
   void enableLookupMode() {
     isLookupMode = true;
     disableMarkerChecks();
+  }
+
+  /** Makes lookups end at the last stable offset, and report aborted batches as invisible. */
+  void setCommittedLookup(boolean isCommittedLookup) {
+    this.isCommittedLookup = isCommittedLookup;
   }
 
   /** For brokers that derive the aborted transactions of a response from the markers. */
@@ -152,6 +158,14 @@ public final class BatchFetcher implements AutoCloseable {
     }
     client.poll(0, MonotonicTime.INSTANCE.milliseconds());
     return arrived;
+  }
+
+  /**
+   * Returns whether a refused login has held up a partition. Only a new fetcher reloads the
+   * credentials.
+   */
+  public boolean needsNewCredentials() {
+    return replicas.needsNewCredentials();
   }
 
   /** Returns whether a response is in memory, wholly or partly, and not yet returned. */
@@ -263,7 +277,7 @@ public final class BatchFetcher implements AutoCloseable {
                       verifiesLog ? 1 : MIN_RESPONSE_BYTES,
                       partitions)
                   .isolationLevel(
-                      isLookupMode || isSearch
+                      (isLookupMode && !isCommittedLookup) || isSearch
                           ? IsolationLevel.READ_UNCOMMITTED
                           : IsolationLevel.READ_COMMITTED)
                   .setMaxBytes(MAX_RESPONSE_BYTES);
@@ -396,7 +410,8 @@ public final class BatchFetcher implements AutoCloseable {
       }
     }
     List<FetchResult.SourceBatch> batches = validated.batches();
-    long endOffset = isLookupMode ? data.highWatermark() : data.lastStableOffset();
+    long endOffset =
+        isLookupMode && !isCommittedLookup ? data.highWatermark() : data.lastStableOffset();
     if (!batches.isEmpty()) {
       batches = prober.confirmHeaders(cursor, node, data, batches, endOffset);
       if (!batches.isEmpty()) {

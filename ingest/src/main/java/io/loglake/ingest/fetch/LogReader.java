@@ -103,6 +103,19 @@ public final class LogReader implements AutoCloseable {
   }
 
   /**
+   * Like {@link #fetchBatches}, but the visibility of the batches is defined. {@code offset} must
+   * be below the last stable offset.
+   */
+  public List<FetchResult.SourceBatch> fetchStableBatches(int partition, long offset) {
+    fetcher.setCommittedLookup(true);
+    try {
+      return fetchBatches(partition, offset);
+    } finally {
+      fetcher.setCommittedLookup(false);
+    }
+  }
+
+  /**
    * Checks {@code positions} as a writer would. A value is empty if the log continues the position,
    * and otherwise an upper bound on the first offset that differs. Omits a partition that does not
    * answer.

@@ -3,9 +3,14 @@ package io.loglake.ingest.fetch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.common.Node;
@@ -16,21 +21,59 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaSelector {
   private static final Duration FOLLOWER_CONNECTION_INTERVAL = Duration.ofSeconds(30);
 
+  /** A follower that was not tried for longer may have recovered, so it is awaited again. */
+  private static final Duration MAX_ATTEMPT_INTERVAL = Duration.ofSeconds(5);
+
   private final Metadata metadata;
   private final NetworkClient client;
+  private final Collection<Cursor> cursors;
 
-  ReplicaSelector(Metadata metadata, NetworkClient client) {
+  /** The brokers that were not ready when a fetch last needed them. */
+  private final Set<Node> connectingNodes = new HashSet<>();
+
+  /** When each of {@link #connectingNodes} whose connection attempt has failed was last tried. */
+  private final Map<Node, Long> attemptNanosByUnreachableNode = new HashMap<>();
+
+  private boolean needsNewCredentials;
+
+  /** {@code cursors} is a view of all cursors of the client. */
+  ReplicaSelector(Metadata metadata, NetworkClient client, Collection<Cursor> cursors) {
+    this.cursors = cursors;
     this.metadata = metadata;
     this.client = client;
   }
 
-  /** Returns the leader, and after each failure the next replica. */
+  /**
+   * Returns the leader, and after each failure the next replica. A follower whose connection
+   * attempt has failed is skipped until another attempt succeeds.
+   */
   Node selectReplica(Cursor cursor, Node leader) {
     if (cursor.failureCount == 0) {
       return leader;
     }
     List<Node> replicas = listReplicas(cursor, leader);
-    return replicas.get(cursor.failureCount % replicas.size());
+    while (true) {
+      Node replica = replicas.get(cursor.failureCount % replicas.size());
+      if (replica.equals(leader) || !isUnreachable(replica)) {
+        return replica;
+      }
+      cursor.failureCount++;
+      cursor.pendingProbe = null;
+    }
+  }
+
+  /** Also starts the next connection attempt. */
+  private boolean isUnreachable(Node node) {
+    if (!(attemptNanosByUnreachableNode.remove(node) instanceof Long attemptNanos)) {
+      return false;
+    }
+    if (System.nanoTime() - attemptNanos > MAX_ATTEMPT_INTERVAL.toNanos()
+        || client.ready(node, MonotonicTime.INSTANCE.milliseconds())) {
+      connectingNodes.remove(node);
+      return false;
+    }
+    attemptNanosByUnreachableNode.put(node, System.nanoTime());
+    return true;
   }
 
   /** Returns {@code leader} and then the in-sync followers, the preferred one first. */
@@ -65,24 +108,50 @@ final class ReplicaSelector {
   void requireAcceptedLogins() {
     for (Node node : metadata.fetch().nodes()) {
       if (client.authenticationException(node) instanceof RuntimeException failure) {
-        throw failure;
+        handleRefusedLogin(failure);
       }
     }
   }
 
-  /** Throws if the leader refuses the login, because only a new client reloads the credentials. */
+  /** Only a new client reloads the credentials. Throws unless another partition can continue. */
+  private void handleRefusedLogin(RuntimeException failure) {
+    needsNewCredentials = true;
+    if (cursors.stream()
+        .flatMap(cursor -> metadata.currentLeader(cursor.partition).leader.stream())
+        .allMatch(
+            leader ->
+                client.connectionFailed(leader)
+                    || client.authenticationException(leader) != null)) {
+      throw failure;
+    }
+  }
+
+  boolean needsNewCredentials() {
+    return needsNewCredentials;
+  }
+
+  /** Throws if the leader refuses the login, and no other partition can continue. */
   boolean isReady(Cursor cursor, Node node, long nowMillis) {
     if (client.authenticationException(node) instanceof RuntimeException failure
         && isCurrentLeader(cursor, node)) {
-      throw failure;
+      handleRefusedLogin(failure);
     }
     if (client.connectionFailed(node)) {
       if (isCurrentLeader(cursor, node)) {
         requireAcceptedLogins();
       }
+      if (connectingNodes.contains(node)) {
+        attemptNanosByUnreachableNode.put(node, System.nanoTime());
+      }
       metadata.requestUpdate(false);
     }
-    return client.ready(node, nowMillis);
+    if (!client.ready(node, nowMillis)) {
+      connectingNodes.add(node);
+      return false;
+    }
+    connectingNodes.remove(node);
+    attemptNanosByUnreachableNode.remove(node);
+    return true;
   }
 
   /**
