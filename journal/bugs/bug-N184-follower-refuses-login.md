@@ -16,14 +16,14 @@ as a failed connection: it is retried, and a partition that needs that follower 
 
 **Cost.** None.
 
-**Limit.** A leader that refuses the login still restarts its reader, and so delays that reader's other partitions.
-
-**Expected to fail.** `BatchFetcherTest.continuesToFetchWhileAnotherPartitionsLeaderRefusesTheLogin`, and
-`SourceTopicsTest.findsATopicAlthoughTheFirstBrokerRefusesTheLogin` for a checkpoint that fails because its topic check went to
-the refusing broker.
-
 **Retest** (independent model tester, Kafka and ingest). A password change with a rolling broker restart stalled a table with one replica for about
 five minutes (N196); tables with more replicas continued.
 
 **Retest** (independent model tester, Kafka and ingest). Ignoring the followers' refusals leaves a reader with stale metadata when its
 leader dies after a password rotation (N215). The original case of one broker with another password was not rerun.
+
+**Remainder.** A leader that refused the login still restarted its reader, which discarded the rows of its other partitions, and a checkpoint failed if its topic check
+went to that broker. Now only the broker's partitions fail while another leader works. The reader replaces its client at most every 10 s to reload the credentials,
+and keeps its rows, as it does when a refusal ends the client. An administrative call is repeated after a refusal.
+Tests: `BatchFetcherTest.continuesToFetchWhileAnotherPartitionsLeaderRefusesTheLogin`, `SourceTopicsTest.findsATopicAlthoughTheFirstBrokerRefusesTheLogin`.
+Cost: a statement with a wrong Kafka password fails after 3 s instead of at once.

@@ -13,11 +13,9 @@ for its connection timeout.
 
 **Cost.** None.
 
-**Limit.** If the only follower is silent, each such response still waits for the timeout. Omitting the wait would accept
-unconfirmed headers while a follower is merely slow to connect.
-
-**Expected to fail.** `BatchFetcherTest.fetchesLaterGapsWithoutWaitingForTheOnlyFollowerAgain`. Its follower refuses connections,
-so that the test detects the repeated wait without measuring time.
-
 **Retest** (independent model tester, Kafka and ingest). With one silent follower a compacted backlog took 11 s with three replicas; with two it was
-incomplete after 70 s, which is the stated limit.
+incomplete after 70 s.
+
+**Remainder.** If the only follower was silent, each response waited for the timeout. A follower whose connection attempt has failed is now skipped while the next attempts run in the
+background. One that was not tried for 5 s is awaited again, because a single corrupt header, long after an outage, would otherwise be accepted unconfirmed.
+Test: `BatchFetcherTest.fetchesLaterGapsWithoutWaitingForTheOnlyFollowerAgain`. Cost: until a returning follower has connected, headers are checked as for a single replica.

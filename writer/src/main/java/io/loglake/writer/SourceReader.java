@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class SourceReader {
 
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+  private static final Duration MIN_CREDENTIAL_RELOAD_INTERVAL = Duration.ofSeconds(10);
   private static final Duration WAIT_INTERVAL = Duration.ofMillis(10);
   private static final long MAX_THROTTLE_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -134,15 +136,7 @@ final class SourceReader {
         if (buffers != null) {
           buffers.converter().takeBatches();
         }
-        releaseBuffers();
-        if (!isStopping) {
-          assignedTasks.forEach(
-              task -> task.failure = "Cannot read the topic: " + exception.getMessage());
-          context.getCounter("failures", table).increment();
-          LOG.warn(
-              "Reader of table {} restarts from the committed offsets", table.name(), exception);
-          Uninterruptibles.sleepUninterruptibly(RESTART_DELAY);
-        }
+        delayRestart("restarts from the committed offsets", exception);
       }
       // Not after an Error: another reader would commit the tasks' offsets without their rows.
       List.copyOf(tasksByPartition.values()).forEach(this::releaseTask);
@@ -150,7 +144,19 @@ final class SourceReader {
     context.readBuffers().removeReader(this);
   }
 
+  private void delayRestart(String action, Exception cause) {
+    releaseBuffers();
+    if (!isStopping) {
+      assignedTasks.forEach(task -> task.failure = "Cannot read the topic: " + cause.getMessage());
+      context.getCounter("failures", table).increment();
+      LOG.warn("Reader of table {} {}", table.name(), action, cause);
+      Uninterruptibles.sleepUninterruptibly(RESTART_DELAY);
+    }
+  }
+
+  /** Also returns to reload refused credentials. The sessions continue with the next fetcher. */
   private void readUntilAddressesChange(Counter fetchedBytes) throws InterruptedException {
+    long reloadNanos = System.nanoTime() + MIN_CREDENTIAL_RELOAD_INTERVAL.toNanos();
     String bootstrapServers = context.topics().getBootstrapServers();
     try (BatchFetcher fetcher =
         new BatchFetcher(
@@ -163,9 +169,15 @@ final class SourceReader {
       if (context.node().settings().get(IngestSettings.BOOTSTRAP_SERVERS).isEmpty()) {
         fetcher.disableMarkerChecks();
       }
-      while (!isStopping && !context.topics().haveAddressesChanged(bootstrapServers)) {
+      while (!isStopping
+          && !context.topics().haveAddressesChanged(bootstrapServers)
+          && !(fetcher.needsNewCredentials() && System.nanoTime() - reloadNanos >= 0)) {
         readForOneInterval(fetcher);
       }
+    } catch (AuthenticationException exception) {
+      // Only a poll throws it, so the converted rows end at the positions of their tasks.
+      appendSegment();
+      delayRestart("logs in again", exception);
     }
     releaseBuffers();
   }

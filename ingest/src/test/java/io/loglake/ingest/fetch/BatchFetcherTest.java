@@ -264,7 +264,6 @@ class BatchFetcherTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N184", message = "SASL Authentication failed")
   void continuesToFetchWhileAnotherPartitionsLeaderRefusesTheLogin() throws IOException {
     FakeBroker leader = startBroker("0:a");
     FakeBroker otherLeader = startBroker("0:a");
@@ -277,6 +276,7 @@ class BatchFetcherTest {
       leader.log = parseLog("0:a 1:b");
 
       assertThat(fetchBaseOffsets(fetcher)).containsExactly(1L);
+      assertThat(fetcher.needsNewCredentials()).isTrue();
     }
   }
 
@@ -511,7 +511,6 @@ class BatchFetcherTest {
 
   /** Each failed connection costs a connection timeout if the follower's packets are dropped. */
   @Test
-  @ExpectedFailure(value = "N191", message = "Cannot fetch from Kafka broker 1")
   void fetchesLaterGapsWithoutWaitingForTheOnlyFollowerAgain() throws IOException {
     for (int index = 0; index < 2; index++) {
       startBroker("0:a 2:b 4:c 6:d 8:e 10:f");
