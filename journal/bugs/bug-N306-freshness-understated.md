@@ -8,8 +8,11 @@ stayed at 2000. So it did when the query node's clock was 10 minutes behind. `la
 **Cause.** `StatusEndpoint.findFreshnessMillis` asks Kafka for the first offset after a time, and assumes that timestamps ascend and
 agree with its own clock.
 
-**Fix.** None yet. Reading each lagging partition's first unsaved batch would cost a fetch for each partition and request, and still trust
-clocks. A bound without clocks is the time since the partition's end was last seen at or below today's committed offset, which a writer would
-have to record.
+**Fix.** Each query node samples the partitions' end offsets by its monotonic clock (`FreshnessMonitor`). The bound is the time since the newest sample
+whose records are all saved. Reading the first unsaved batch instead would still trust two clocks. A writer could record the samples, but
+none runs in the case that matters most.
 
-**Test.** `FreshnessTest.boundsTheAgeOfARecordAfterOneFromTheFuture`, expected to fail.
+**Test.** `FreshnessTest.boundsTheAgeOfARecordAfterOneFromTheFuture`, `EndOffsetHistoryTest`.
+
+**Cost.** The field is null while an unsaved record may be older than the node's first sample, as after its restart or for a new table's backlog. A node
+that was asked in the last 15 minutes samples every 2 s for each 5,000 partitions. Any other multiplies that by twice the number of query nodes, so its first answer is coarser.

@@ -8,6 +8,7 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.ingest.SourceTopics.Topic;
 import io.loglake.ingest.fetch.LeaderEpochs;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +119,30 @@ public final class TopicOffsets {
     return extractOffsets(
         requestOffsets(
             partitions, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED, timeout, _ -> {}));
+  }
+
+  /**
+   * Returns the end offsets, with open transactions, by topic name and partition. Omits a topic
+   * unless all its leaders answer within {@code timeout}.
+   */
+  public Map<String, long[]> listCompleteEndOffsets(
+      Collection<Topic> sampledTopics, Duration timeout) {
+    Map<TopicPartition, Long> offsets =
+        extractOffsets(
+            requestOffsets(
+                sampledTopics.stream().flatMap(topic -> topic.listPartitions().stream()).toList(),
+                OffsetSpec.latest(),
+                IsolationLevel.READ_UNCOMMITTED,
+                timeout,
+                _ -> {}));
+    Map<String, long[]> offsetsByTopic = new HashMap<>();
+    for (Topic topic : sampledTopics) {
+      List<TopicPartition> partitions = topic.listPartitions();
+      if (offsets.keySet().containsAll(partitions)) {
+        offsetsByTopic.put(topic.name(), partitions.stream().mapToLong(offsets::get).toArray());
+      }
+    }
+    return offsetsByTopic;
   }
 
   private static Map<Integer, ListOffsetsResultInfo> omitOutdatedResponses(

@@ -2,16 +2,17 @@ package io.loglake.integration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.loglake.core.Json;
-import io.loglake.testing.ExpectedFailure;
 import java.net.URI;
 import java.net.URLConnection;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -21,30 +22,46 @@ import org.junit.jupiter.api.Test;
 class FreshnessTest {
   private static final Duration RECORD_AGE = Duration.ofSeconds(5);
 
-  /** The outcome is open, because a status request that times out reports no bound. */
   @Test
-  @ExpectedFailure(value = "N306", message = "freshness_ms", isRace = true)
   void boundsTheAgeOfARecordAfterOneFromTheFuture() throws Exception {
     try (TestCluster cluster = TestCluster.start(TestCluster.SMALL);
         Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getStatus().kafka()))) {
       admin.createTopics(List.of(new NewTopic("events", 1, (short) 1))).all().get();
       cluster.execute("CREATE TABLE events (id BIGINT)");
       long futureMillis = System.currentTimeMillis() + Duration.ofMinutes(30).toMillis();
+      AtomicInteger recordCount = new AtomicInteger();
+      // The bound of a record is unknown if it precedes the query node's first sample.
       try (var producer = cluster.createProducer()) {
-        producer.send(new ProducerRecord<>("events", 0, futureMillis, null, "{\"id\": 1}")).get();
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(
+                () -> {
+                  producer
+                      .send(new ProducerRecord<>("events", 0, futureMillis, null, "{\"id\": 1}"))
+                      .get();
+                  recordCount.incrementAndGet();
+                  return fetchFreshness(cluster).asLong(0) > 0;
+                });
       }
-      cluster.waitForRowCount("events", 1);
+      cluster.waitForRowCount("events", recordCount.get());
       cluster.getLocalCluster().killNodes(List.of("writer-1"));
       cluster.produce("events", List.of("{\"id\": 2}"));
       Thread.sleep(RECORD_AGE);
 
+      // A status request that times out in Kafka reports no bound.
       JsonNode freshness =
-          fetchStatus(cluster).required("tables").required(0).required("freshness_ms");
+          await()
+              .atMost(TestCluster.TIMEOUT)
+              .until(() -> fetchFreshness(cluster), JsonNode::isNumber);
 
-      assertThat(freshness.asLong(Long.MAX_VALUE))
+      assertThat(freshness.asLong())
           .as("freshness_ms")
           .isGreaterThanOrEqualTo(RECORD_AGE.toMillis());
     }
+  }
+
+  private static JsonNode fetchFreshness(TestCluster cluster) throws Exception {
+    return fetchStatus(cluster).required("tables").required(0).required("freshness_ms");
   }
 
   private static JsonNode fetchStatus(TestCluster cluster) throws Exception {

@@ -37,6 +37,7 @@ import io.loglake.server.config.PrivateFiles;
 import io.loglake.server.config.ResourcePlan;
 import io.loglake.server.config.ServerSettings;
 import io.loglake.server.http.ConsoleAssets;
+import io.loglake.server.http.FreshnessMonitor;
 import io.loglake.server.http.HttpAuthenticator;
 import io.loglake.server.http.HttpListener;
 import io.loglake.server.http.MonitoringEndpoints;
@@ -324,7 +325,10 @@ public final class Node implements AutoCloseable {
     }
     new QueryEndpoint(context, httpAuthenticator, sql::openSession, memory, connection.getCatalog())
         .register(http);
-    new StatusEndpoint(context, connection.getCatalog(), connection.getObjectStore(), topics, sql)
+    FreshnessMonitor freshness = addService(new FreshnessMonitor(connection.getCatalog(), topics));
+    freshness.start();
+    new StatusEndpoint(
+            context, connection.getCatalog(), connection.getObjectStore(), topics, freshness, sql)
         .register(http, httpAuthenticator);
     S3Credentials s3Credentials =
         new S3Credentials(

@@ -11,7 +11,6 @@ import io.loglake.catalog.Catalog.SnapshotSummary;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
-import io.loglake.core.config.Units;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
@@ -38,21 +37,14 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/tables} and {@code GET /v1/status}, which the console displays. */
 public final class StatusEndpoint {
-  private static final Duration KAFKA_TIMEOUT = Duration.ofSeconds(3);
-  private static final List<Duration> FRESHNESS_BOUNDS =
-      Stream.of("2s", "5s", "10s", "15s", "30s", "1m", "2m", "5m", "15m", "1h", "6h", "1d", "7d")
-          .map(Units::parseDuration)
-          .toList();
-
   private final Catalog catalog;
   private final ObjectStore store;
   private final SourceTopics topics;
+  private final FreshnessMonitor freshness;
   private final NodeContext context;
   private final SqlService sql;
   private final RejectionReasons rejectionReasons;
@@ -100,6 +92,7 @@ public final class StatusEndpoint {
       Catalog catalog,
       ObjectStore store,
       SourceTopics topics,
+      FreshnessMonitor freshness,
       SqlService sql) {
     rejectionReasons = new RejectionReasons(store);
     this.sql = sql;
@@ -107,6 +100,7 @@ public final class StatusEndpoint {
     this.catalog = catalog;
     this.store = store;
     this.topics = topics;
+    this.freshness = freshness;
   }
 
   public void register(HttpListener listener, HttpAuthenticator authenticator) {
@@ -168,6 +162,7 @@ public final class StatusEndpoint {
   }
 
   private ClusterStatus describeCluster() {
+    freshness.recordRequest();
     Map<Long, List<PartitionStatus>> partitionsByTable =
         new IngestAdmin(catalog, topics)
             .listPartitions().stream().collect(Collectors.groupingBy(PartitionStatus::tableId));
@@ -239,7 +234,7 @@ public final class StatusEndpoint {
         table.getRowCount(),
         table.getRejectedFiles().stream().mapToLong(DataFile::rowCount).sum(),
         fileCount,
-        lagRecords != null ? findFreshnessMillis(table.getDefinition(), partitions) : null,
+        lagRecords != null && lagRecords > 0 ? freshness.findFreshnessMillis(table) : lagRecords,
         lagRecords,
         lagRecords != null && endOffsets.getSum() > 0
             ? endOffsets.getMax() / endOffsets.getAverage()
@@ -271,43 +266,6 @@ public final class StatusEndpoint {
 
   private static long getNextOffset(PartitionStatus partition) {
     return Objects.requireNonNullElse(partition.nextOffset(), 0L);
-  }
-
-  /** Returns an upper bound of the age of the oldest record that is not yet saved. */
-  private @Nullable Long findFreshnessMillis(
-      TableDefinition table, List<PartitionStatus> partitions) {
-    List<PartitionStatus> lagging =
-        partitions.stream().filter(partition -> getLag(partition) > 0).toList();
-    if (lagging.isEmpty()) {
-      return 0L;
-    }
-    long nowMillis = context.clock().millis();
-    return topics
-        .findTopic(SourceTopics.getTopicName(table), KAFKA_TIMEOUT)
-        .flatMap(
-            topic ->
-                FRESHNESS_BOUNDS.stream()
-                    .map(Duration::toMillis)
-                    .filter(
-                        boundMillis -> {
-                          Map<Integer, Long> firstOffsets =
-                              topics
-                                  .getOffsets()
-                                  .listUncommittedOffsets(
-                                      topic,
-                                      OffsetSpec.forTimestamp(nowMillis - boundMillis),
-                                      KAFKA_TIMEOUT);
-                          return lagging.stream()
-                              .allMatch(
-                                  partition -> {
-                                    long firstOffset =
-                                        firstOffsets.getOrDefault(partition.partition(), -1L);
-                                    return firstOffset >= 0
-                                        && firstOffset <= getNextOffset(partition);
-                                  });
-                        })
-                    .findFirst())
-        .orElse(null);
   }
 
   /**

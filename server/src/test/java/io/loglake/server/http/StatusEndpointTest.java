@@ -64,6 +64,7 @@ class StatusEndpointTest {
               catalog,
               new MemoryObjectStore(),
               topics,
+              new FreshnessMonitor(catalog, topics),
               new SqlService(catalog, null, new MemoryObjectStore(), settings))
           .register(
               listener, new HttpAuthenticator(new Authenticator("secret", _ -> Optional.empty())));
