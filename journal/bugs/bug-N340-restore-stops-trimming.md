@@ -6,4 +6,7 @@
 - **Fix:** A restore without `--clone`, onto a node with its id and address in the backup, records that it is the original cluster, which trims.
 - **Test:** `TrimOwnershipTest`, `RestoreWindowTest.onlyTheOriginalClusterAwaitsAReplayAndOwnsItsTopics`.
 - **Cost:** A copy at the same addresses, on the same Kafka, now needs the documented `--clone`.
-- **Limit:** A cluster that was restored onto entirely new addresses, or by an earlier version, still does not trim: a forgotten `--clone` would otherwise delete records that the original needs.
+- **Remainder:** A cluster that was restored onto entirely new addresses, or by an earlier version, could never trim again. Now the restore and the writer's log say so, and
+  `loglake catalog adopt-topics` states that the original is gone. The statement is in the backups, and a clone of that cluster does not inherit it. Test: `CatalogRestoreTest`.
+- **Why it needs the operator:** Restore a copy of the store onto new nodes while the original is stopped. Whether the original will ever start again is in no store,
+  catalog or topic, so a recovery and a rehearsal without `--clone` are the same input. A heartbeat in Kafka shows only a running original. Trimming by default would delete records that a stopped one has not saved.

@@ -2,7 +2,10 @@ package io.loglake.catalog;
 
 /** The keys of the properties by which a restore informs writers and imports. */
 public final class RestoreKeys {
-  /** Exists if every restore in the catalog's history was into the cluster of its backup. */
+  /**
+   * Exists if every restore in the catalog's history was into the cluster of its backup, or the
+   * operator has adopted the topics since.
+   */
   public static final String ORIGINAL_CLUSTER_KEY = "restore/original_cluster";
 
   private RestoreKeys() {}

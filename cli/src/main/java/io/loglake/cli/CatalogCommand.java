@@ -3,9 +3,11 @@ package io.loglake.cli;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.ReplayProgress;
+import io.loglake.catalog.RestoreKeys;
 import io.loglake.catalog.RestoreOptions;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
+import io.loglake.ingest.KafkaRegistry;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.ClusterLocation;
 import java.time.Duration;
@@ -67,6 +69,13 @@ final class CatalogCommand {
                   options, Objects.requireNonNull(specification).commandLine().getOut()::println)
               .orElse("the catalog's own state, which no backup is newer than");
       Objects.requireNonNull(specification).commandLine().getOut().println("Restored " + source);
+      if (!isClone && mayShareTopics(connection.getCatalog())) {
+        Objects.requireNonNull(specification)
+            .commandLine()
+            .getOut()
+            .println(
+                "This cluster may be a copy, so it trims no topic of an external Kafka, and deleted rows stay there. If the original cluster is gone for good, run: loglake catalog adopt-topics");
+      }
       long pendingCount = awaitReplay(connection.getCatalog());
       if (pendingCount > 0) {
         Objects.requireNonNull(specification)
@@ -77,6 +86,27 @@ final class CatalogCommand {
                     + pendingCount);
       }
     }
+  }
+
+  @Command(
+      name = "adopt-topics",
+      description =
+          "Let a restored cluster trim the topics that LogLake created in an external Kafka. No other cluster may still need their records.")
+  void adoptTopics(@Mixin ClusterLocation location) {
+    try (ClusterConnection connection = location.connect()) {
+      Catalog catalog = connection.getCatalog();
+      catalog.changeDefinitions(batch -> batch.setProperty(RestoreKeys.ORIGINAL_CLUSTER_KEY, ""));
+      Objects.requireNonNull(specification)
+          .commandLine()
+          .getOut()
+          .println("This cluster trims the topics that LogLake created");
+    }
+  }
+
+  private static boolean mayShareTopics(Catalog catalog) {
+    return catalog.isRestored()
+        && catalog.findPropertyValue(RestoreKeys.ORIGINAL_CLUSTER_KEY).isEmpty()
+        && KafkaRegistry.openProperty(catalog).read().value() == null;
   }
 
   /** Returns the number of tables that are not yet readable. */

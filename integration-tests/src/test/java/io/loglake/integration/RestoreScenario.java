@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.RestoreKeys;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.server.ClusterConnection;
@@ -93,7 +95,19 @@ final class RestoreScenario {
           .containsExactly("0");
       produceOrders(cluster);
       assertCountsUpperHalf(cluster, "price", 2000);
+      assertAdoptsTopics(cluster, tool.getCatalog());
     }
+  }
+
+  /** Starts from the properties that a restore onto new addresses leaves. */
+  private static void assertAdoptsTopics(TestCluster cluster, Catalog catalog) {
+    catalog.changeDefinitions(batch -> batch.setProperty(RestoreKeys.ORIGINAL_CLUSTER_KEY, null));
+
+    Programs.runLogLake("catalog", "adopt-topics", "--dir", cluster.getDirectory().toString())
+        .requireSuccess();
+
+    catalog.openLatestSnapshot().close();
+    assertThat(catalog.findPropertyValue(RestoreKeys.ORIGINAL_CLUSTER_KEY)).isPresent();
   }
 
   /** Returns once every node has registered with the new catalog. */

@@ -9,7 +9,7 @@ import io.loglake.ingest.IngestSettings;
  * Decides whether a catalog may trim topics. After a restore from a copy of the object store, the
  * original catalog may still need the records of an external Kafka. A copy has the same ids as the
  * original store, so only a restore without {@code --clone} onto the backup's own nodes counts as
- * the same cluster.
+ * the same cluster. Any other trims after {@code loglake catalog adopt-topics}.
  */
 final class TrimOwnership {
   private TrimOwnership() {}
