@@ -12,9 +12,9 @@
 - **Test:** `RestoreWindowTest`, `ReplayMonitorTest`, `ReplayCheckTest`. `RestoreScenario` waited for an empty `SHOW TABLES`, which is the bug; it now expects the refusal.
 - **Cost:** Restored tables are unreadable without `snapshot_id` until Kafka and a writer run and have caught up. The statements of a new cluster list the backups until its first DDL, and need the store for that. A cluster that is re-created at the same addresses needs an empty store.
 - **New nodes:** On S3, an emptied catalog all of whose nodes have new ids or addresses has the same bytes as another cluster on the bucket, so it must serve, and `SELECT` gives `42P01`. Its restore undid a `DROP ... IF EXISTS`, which left no trace.
-  - Fix: a catalog without tables records those names (`SkippedDrops`). The restore of another catalog's backup omits such a user, and refuses such a table or view.
+  - Fix: a catalog that was never restored records those names (`SkippedDrops`). The restore of another catalog's backup omits such a user, and refuses such a table or view.
   - Rejected: refusing the drop if any foreign backup has the name. That fails the first migration script of a second cluster on the bucket, and misses a backup that blank disks hide. Also omitting the table: a test cluster's drop would delete production's files.
   - Test: `SkippedDropsTest`, `SkippedDefinitionTest`, and `CatalogOwnershipTest.restoreOntoNewNodesKeepsAnAcknowledgedDropOfAnAbsentUser`, whose batch now declares the drop as SQL does.
-  - Cost: one catalog command for each such name. A drop beside a table that was created meanwhile is not recorded; that restore is refused until the operator drops the table.
+  - Cost: one more catalog command for a commit with new names, up to 1,000 names. The first version recorded them only in a catalog without tables, which missed a drop beside a scratch table.
 
 **Retest** (independent model tester, restore and upgrade). Right under writes with paused or killed writers, Kafka down, a reboot, open transactions and on S3. It found N344 and N345, and that a blank blob disk can hide the backup.

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 /** Validates DDL and derives table definitions from it. */
 public final class TableDefinitions {
   private static final int MAX_COLUMN_COUNT = 1600;
-  private static final int MAX_NAME_LENGTH = 255;
+  public static final int MAX_NAME_LENGTH = 255;
   private static final Set<TypeKind> BUCKET_KEY_TYPES =
       Set.of(TypeKind.BIGINT, TypeKind.INTEGER, TypeKind.VARCHAR);
   private static final Set<TypeKind> PARTITION_TYPES =

@@ -113,10 +113,7 @@ final class DefinitionExecutor {
             .recordTargets(
                 command, () -> addToBatch(batch, new PendingDefinition(command), _ -> {}, _ -> {}));
     if (targetIds.isEmpty()) {
-      // A restore omits this user, so a savepoint must be able to discard the record of the drop.
-      return command instanceof Command.DropUser && snapshot.getTables().isEmpty()
-          ? Optional.of(new PendingDefinition(command))
-          : Optional.empty();
+      return Optional.empty();
     }
     return Optional.of(
         new PendingDefinition(

@@ -66,7 +66,11 @@ final class Transaction {
 
   /** {@code repeatCount} consecutive equal savepoints; pgjdbc's autosave creates one per query. */
   private record Savepoint(
-      String name, int entryCount, SessionParameters.SavedValues values, long repeatCount) {
+      String name,
+      int entryCount,
+      int skippedDropCount,
+      SessionParameters.SavedValues values,
+      long repeatCount) {
     /** The parameter names are shared, but the values may have no other reference. */
     long estimateBytes() {
       return ObjectVector.estimateBytes(
@@ -74,7 +78,7 @@ final class Transaction {
     }
 
     Savepoint withRepeatCount(long count) {
-      return new Savepoint(name, entryCount, values, count);
+      return new Savepoint(name, entryCount, skippedDropCount, values, count);
     }
   }
 
@@ -254,13 +258,15 @@ final class Transaction {
               ErrorCode.FAILED_TRANSACTION,
               "the transaction's changes were rolled back because one of its statements failed");
         }
-        applyChanges();
+        if (!isAborted) {
+          applyChanges();
+        }
         isCommitted = true;
       }
     } finally {
       // The commit's preconditions need the history since the snapshot.
       releaseSnapshot();
-      changes.truncateEntries(0);
+      changes.clearChanges();
       writeSnapshotId = OptionalLong.empty();
       firstSnapshot = null;
       reads = new ReadSet();
@@ -387,7 +393,13 @@ final class Transaction {
   void createSavepoint(String name) {
     checkInBlock();
     checkNotFailed();
-    Savepoint savepoint = new Savepoint(name, changes.getEntryCount(), parameters.saveValues(), 1);
+    Savepoint savepoint =
+        new Savepoint(
+            name,
+            changes.getEntryCount(),
+            changes.getSkippedDropCount(),
+            parameters.saveValues(),
+            1);
     if (!savepoints.isEmpty() && savepoints.getLast().withRepeatCount(1).equals(savepoint)) {
       savepoint = savepoint.withRepeatCount(savepoints.removeLast().repeatCount() + 1);
     } else {
@@ -411,6 +423,7 @@ final class Transaction {
   void rollBackToSavepoint(String name) {
     removeSavepointsAfter(name);
     changes.truncateEntries(savepoints.getLast().entryCount());
+    changes.truncateSkippedDrops(savepoints.getLast().skippedDropCount());
     parameters.restoreSavedValues(savepoints.getLast().values());
     hasFailed = false;
   }

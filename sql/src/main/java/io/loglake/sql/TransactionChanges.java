@@ -16,11 +16,11 @@ import io.loglake.sql.DefinitionExecutor.PendingDefinition;
 import io.loglake.sql.parser.Command;
 import io.loglake.sql.parser.SqlException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -32,7 +32,7 @@ final class TransactionChanges {
   private final SqlService service;
   private final LongConsumer definitionMemory;
   private final PendingChanges pending = new PendingChanges();
-  private final Set<String> skippedDropTableNames = new HashSet<>();
+  private final SequencedSet<Command.Definition> skippedDrops = new LinkedHashSet<>();
   private boolean hasSkippedDefinition;
   private volatile @Nullable WriteMemory writeMemory;
 
@@ -119,14 +119,30 @@ final class TransactionChanges {
 
   private void recordSkippedDefinition(Command.Definition command) {
     hasSkippedDefinition = true;
-    if (command instanceof Command.DropTable drop
-        && skippedDropTableNames.size() <= DefinitionBatch.MAX_SKIPPED_DROP_COUNT) {
-      skippedDropTableNames.add(drop.name());
+    if ((command instanceof Command.DropTable || command instanceof Command.DropUser)
+        && skippedDrops.size() <= DefinitionBatch.MAX_SKIPPED_DROP_COUNT) {
+      skippedDrops.add(command);
     }
   }
 
   private void addSkippedDrops(DefinitionBatch batch) {
-    skippedDropTableNames.forEach(name -> batch.recordSkippedDrop(DefinitionKind.TABLE, name));
+    for (Command.Definition command : skippedDrops) {
+      if (command instanceof Command.DropTable drop) {
+        batch.recordSkippedDrop(DefinitionKind.TABLE, drop.name());
+      } else if (command instanceof Command.DropUser drop) {
+        batch.recordSkippedDrop(DefinitionKind.USER, drop.name());
+      }
+    }
+  }
+
+  int getSkippedDropCount() {
+    return skippedDrops.size();
+  }
+
+  void truncateSkippedDrops(int count) {
+    while (skippedDrops.size() > count) {
+      skippedDrops.removeLast();
+    }
   }
 
   /** Adds the writes that {@code statement} returns. If it fails, none of its changes stay. */
@@ -175,12 +191,15 @@ final class TransactionChanges {
         resources);
   }
 
+  /** Discards everything that the ended transaction has added. */
+  void clearChanges() {
+    truncateEntries(0);
+    skippedDrops.clear();
+    hasSkippedDefinition = false;
+  }
+
   /** Keeps the first {@code entryCount} entries. */
   void truncateEntries(int entryCount) {
-    if (entryCount == 0) {
-      skippedDropTableNames.clear();
-      hasSkippedDefinition = false;
-    }
     while (getEntryCount() > entryCount) {
       if (pending.removeLastEntry() instanceof PendingDefinition definition) {
         definitionMemory.accept(-estimateBytes(definition));

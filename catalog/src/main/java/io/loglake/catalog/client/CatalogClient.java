@@ -44,6 +44,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -272,7 +273,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
                 Uninterruptibles.sleepUninterruptibly(
                     claimInterval.multipliedBy(CLAIM_INTERVALS_PER_RESTORE)));
     restorer.getNotices().forEach(noticeListener);
-    confirmDurability(state.getIncarnation());
+    confirmDurability(state.getIncarnation(), Set.of());
     return restoredPath;
   }
 

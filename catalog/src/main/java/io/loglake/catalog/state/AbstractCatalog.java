@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -408,9 +409,8 @@ public abstract class AbstractCatalog implements Catalog {
                   incarnation,
                   batch.getCancellationCheck());
       if (result.isApplied()) {
-        storeSkippedDrops(batch, incarnation);
         // An empty batch waits too, because it may repeat a statement whose backup failed.
-        confirmDurability(incarnation);
+        confirmDurability(incarnation, batch.getSkippedDropNames());
         return result;
       }
       // A file that moved to a manifest in the meantime is still live.
@@ -427,17 +427,6 @@ public abstract class AbstractCatalog implements Catalog {
     }
   }
 
-  /**
-   * The properties are no transaction, so the catalog still counts as unused, and refuses later
-   * statements once it finds a backup of its cluster.
-   */
-  private void storeSkippedDrops(TransactionBuilder batch, Incarnation incarnation) {
-    for (String key : SkippedDrops.selectNewKeys(state, batch.getSkippedDropNames())) {
-      // A conflict means that another statement has stored the key.
-      var _ = submitCommand(new Command.SetProperty(key, 0, ""), incarnation, () -> {});
-    }
-  }
-
   private TransactionBuilder buildBatch(Consumer<DefinitionBatch> builder) {
     var batch = new TransactionBuilder(state, 0);
     builder.accept(batch);
@@ -445,8 +434,11 @@ public abstract class AbstractCatalog implements Catalog {
   }
 
   /** Throws only {@code UNAVAILABLE}: any other code would mean that nothing was committed. */
-  protected void confirmDurability(Incarnation incarnation) {
+  protected void confirmDurability(Incarnation incarnation, Set<String> skippedDropNames) {
     try {
+      // This is no transaction, so an unused catalog still looks for a backup of its cluster.
+      SkippedDrops.createCommand(state, skippedDropNames)
+          .ifPresent(command -> submitCommand(command, incarnation, () -> {}));
       awaitDefinitionBackup(incarnation);
     } catch (RuntimeException exception) {
       throw new LogLakeException(

@@ -7,38 +7,45 @@ import io.loglake.catalog.Catalog;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.DefinitionKind;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
-import java.util.Collection;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Collectors;
 
 /**
- * The names that {@code DROP ... IF EXISTS} did not find in a catalog without tables. Such a
- * catalog may be an emptied one that cannot be told from a new one, and its restore must not undo
- * those statements. The names are properties of the catalog that the restore replaces.
+ * The names that {@code DROP ... IF EXISTS} did not find in a catalog that was never restored. Such
+ * a catalog may be an emptied one that cannot be told from a new one, and its restore must not undo
+ * those statements. Each property holds the new names of one commit, as a JSON array.
  */
 public final class SkippedDrops {
-  private static final String KEY_PREFIX = "restore/skipped_drop/";
+  private static final String KEY_PREFIX = "restore/skipped_drops/";
   private static final String OVERFLOW_NAME = "*";
 
   private SkippedDrops() {}
 
-  /** Returns the keys of the properties that {@code state} lacks for {@code qualifiedNames}. */
-  static List<String> selectNewKeys(CatalogState state, Collection<String> qualifiedNames) {
-    if (qualifiedNames.isEmpty()) {
-      return List.of();
+  /** Returns the command that stores those of {@code qualifiedNames} that {@code state} lacks. */
+  static Optional<Command> createCommand(CatalogState state, Set<String> qualifiedNames) {
+    if (qualifiedNames.isEmpty() || state.getIncarnation().number() > 0) {
+      return Optional.empty();
     }
     Set<String> storedNames = listNames(state);
-    Set<String> names = Sets.union(storedNames, Set.copyOf(qualifiedNames));
-    return Sets.difference(
-            names.size() > DefinitionBatch.MAX_SKIPPED_DROP_COUNT ? Set.of(OVERFLOW_NAME) : names,
-            storedNames)
-        .stream()
-        .map(name -> KEY_PREFIX + name)
-        .toList();
+    Set<String> newNames = Sets.difference(qualifiedNames, storedNames);
+    if (newNames.isEmpty() || storedNames.contains(OVERFLOW_NAME)) {
+      return Optional.empty();
+    }
+    boolean overflows =
+        storedNames.size() + newNames.size() > DefinitionBatch.MAX_SKIPPED_DROP_COUNT;
+    byte[] value = Json.encode(overflows ? List.of(OVERFLOW_NAME) : List.copyOf(newNames));
+    return Optional.of(
+        new Command.SetProperty(
+            KEY_PREFIX + UUID.randomUUID(), 0, new String(value, StandardCharsets.UTF_8)));
   }
 
   /** Returns the keys of the users in {@code backup} whose drop {@code state} has acknowledged. */
@@ -83,9 +90,11 @@ public final class SkippedDrops {
         : listNames(state);
   }
 
-  private static Set<String> listNames(CatalogState state) {
-    return state.getProperties(KEY_PREFIX).keySet().stream()
-        .map(key -> key.substring(KEY_PREFIX.length()))
+  /** Returns the qualified names that {@code state} has stored. */
+  public static Set<String> listNames(CatalogState state) {
+    return state.getProperties(KEY_PREFIX).values().stream()
+        .map(property -> property.value().getBytes(StandardCharsets.UTF_8))
+        .flatMap(json -> Arrays.stream(Json.decode(json, String[].class)))
         .collect(Collectors.toCollection(TreeSet::new));
   }
 }

@@ -205,8 +205,8 @@ final class TransactionBuilder implements DefinitionBatch {
 
   @Override
   public void recordSkippedDrop(DefinitionKind kind, String name) {
-    // A catalog with tables refuses a restore.
-    if (snapshot.tables().isEmpty()) {
+    // No backup has a longer name.
+    if (name.length() <= TableDefinitions.MAX_NAME_LENGTH) {
       skippedDropNames.add(kind.qualifyName(name));
     }
   }

@@ -51,7 +51,9 @@ class SkippedDropsTest {
   @Test
   void restoreOmitsDroppedUsersAndNeedsAFlagForADroppedTable() throws IOException {
     emptyCatalog("second");
+    createTable(client, "scratch");
     skipDrop(DefinitionKind.USER, "bob");
+    client.dropTable("scratch");
     skipDrop(DefinitionKind.TABLE, "events");
     skipDrop(DefinitionKind.TABLE, "unknown");
 
