@@ -68,7 +68,7 @@ final class SystemTables {
         "source_offsets",
         "table_name text, source_partition int4, next_offset int8, topic_id text",
         environment ->
-            environment.readTableContents().stream()
+            readCompleteTables(environment).stream()
                 .flatMap(
                     table ->
                         new TreeMap<>(table.getSourcePositions())
@@ -84,7 +84,7 @@ final class SystemTables {
         "files",
         "table_name text, path text, compaction_level int4, row_count int8, size_bytes int8, bucket_start int4, bucket_end int4, min_time timestamp, max_time timestamp",
         environment ->
-            environment.readTableContents().stream()
+            readCompleteTables(environment).stream()
                 .flatMap(
                     table ->
                         listFiles(table).stream()
@@ -117,13 +117,19 @@ final class SystemTables {
           List<TableSnapshot> tables =
               TABLE_DEFINITION_COLUMN_INDEXES.containsAll(indexes)
                   ? environment.listReadableTables()
-                  : environment.readTableContents();
+                  : readCompleteTables(environment);
           var source =
               (Relation.Source)
                   Relation.createSource(
                       outputs, tables.size(), true, () -> streamTableSummaries(tables).iterator());
           return source.opener().apply(indexes);
         });
+  }
+
+  private static List<TableSnapshot> readCompleteTables(StatementEnvironment environment) {
+    return environment.readTableContents().stream()
+        .map(table -> ReplayCheck.requireComplete(environment, table))
+        .toList();
   }
 
   private void defineClusterTables(

@@ -36,6 +36,9 @@ final class ReplayCheckTest {
         "SELECT (SELECT count(*) FROM events)",
         "DELETE FROM events",
         "CREATE TABLE copied AS SELECT * FROM events",
+        "SELECT row_count FROM system.tables",
+        "SELECT * FROM system.source_offsets",
+        "SELECT sum(row_count) FROM system.files",
         "SELECT * FROM system.rejected_records",
         "DELETE FROM system.rejected_records"
       })
@@ -82,6 +85,16 @@ final class ReplayCheckTest {
     fixture.queryRows("INSERT INTO numbers VALUES (1)");
 
     assertErrorCode(fixture.session, "SELECT * FROM numbers", ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void listsTheTableAndCountsItsRowsAtANamedSnapshot() {
+    assertThat(fixture.queryRows("SELECT table_name FROM system.tables")).isNotEmpty();
+    assertThat(fixture.queryRows("SHOW TABLES")).isNotEmpty();
+
+    fixture.queryRows("SET snapshot_id = " + snapshotId);
+    assertThat(fixture.queryRows("SELECT row_count FROM system.tables WHERE table_name = 'events'"))
+        .hasSize(1);
   }
 
   @Test
