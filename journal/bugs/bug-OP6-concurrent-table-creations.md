@@ -7,6 +7,11 @@
 **Cause.** A commit creates its topics while it builds its batch. Any definition that commits meanwhile refuses the batch, and the time of building it counts
 toward `catalog.request_timeout`, so there is no second attempt. Nothing deletes the topics of a failed commit.
 
-**Fix.** None yet.
+**Fix.** The time of building the first batch no longer counts, provided that nothing has touched what the batch read. The limit exists for a paused node whose client has repeated or undone the statement elsewhere ([C25](bug-C25-late-command.md)).
+Comparing two states would miss a user or table that was created and dropped again, so the check reads the snapshots' history and the replica's last 10,000 removals of properties. If either is incomplete, the limit applies as before.
 
-**Test.** `SlowTransactionTest.commitsASlowBatchAfterTheCreationOfAnUnrelatedTable`, expected to fail with the same message. A sleep replaces the topic creations; the leftover topics have no test.
+**Test.** `SlowTransactionTest.commitsASlowBatchAfterTheCreationOfAnUnrelatedTable`, in which a sleep replaces the topic creations, and `ConcurrentChangeTest`.
+
+**Cost.** Up to 10,000 keys in each replica's heap.
+
+**Limit.** A commit that fails for another reason still leaves its empty topics, which a repetition uses.

@@ -396,8 +396,10 @@ public abstract class AbstractCatalog implements Catalog {
     Incarnation incarnation = state.getIncarnation();
     checkNotEmptied();
     // The sequence is read before the definitions, so it never covers a change that they lack.
-    long sequence = state.getSequence();
+    long firstSequence = state.getSequence();
     TransactionBuilder firstBatch = buildBatch(builder);
+    long buildEndNanos = System.nanoTime();
+    long sequence = firstSequence;
     TransactionBuilder batch = firstBatch;
     while (true) {
       List<TableUpdate> fileUpdates = createFileUpdates(batch);
@@ -419,7 +421,10 @@ public abstract class AbstractCatalog implements Catalog {
         return CommandResult.createConflict(fileConflict.get());
       }
       sequence = state.getSequence();
-      checkRetryDeadline(startNanos);
+      // A builder that creates many topics is slow. So is a paused one, but its client, if it has
+      // given up and tried elsewhere, has changed something that the batch has read.
+      checkRetryDeadline(
+          firstBatch.mayHaveConcurrentChange(firstSequence) ? startNanos : buildEndNanos);
       if (batch.isStale()) {
         batch = buildBatch(builder);
         batch.checkSameTables(firstBatch);

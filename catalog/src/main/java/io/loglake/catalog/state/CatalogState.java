@@ -34,6 +34,7 @@ public final class CatalogState {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogState.class);
 
   private final ManifestStore manifestStore;
+  private final RemovedProperties removedProperties = new RemovedProperties();
   private final Executor listenerExecutor;
   private final List<Consumer<TableChange>> changeListeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> metadataListeners = new CopyOnWriteArrayList<>();
@@ -145,11 +146,14 @@ public final class CatalogState {
         commit.updates().forEach(this::recordFinalPositions);
         snapshots.put(snapshot.snapshotId(), snapshot);
       }
-      case Delta.PropertyChange change ->
-          properties =
-              change.value() == null
-                  ? properties.minus(change.key())
-                  : properties.plus(change.key(), new Property(sequence, change.value()));
+      case Delta.PropertyChange change -> {
+        if (change.value() instanceof String value) {
+          properties = properties.plus(change.key(), new Property(sequence, value));
+        } else {
+          properties = properties.minus(change.key());
+          removedProperties.addRemoval(sequence, change.key());
+        }
+      }
       case Delta.MembershipChange change -> {
         Map<String, NodeInfo> updatedNodes = new TreeMap<>(nodesById);
         change.nodes().forEach(node -> updatedNodes.put(node.nodeId(), node));
@@ -192,6 +196,7 @@ public final class CatalogState {
   }
 
   public synchronized void loadImage(Image image) {
+    removedProperties.resetHistory(image.sequence());
     SnapshotState previous = view.snapshot();
     SnapshotState snapshot = SnapshotState.fromImage(image.baseSnapshot(), manifestStore);
     NavigableMap<Long, SnapshotState> loaded =
@@ -300,6 +305,10 @@ public final class CatalogState {
 
   public @Nullable SnapshotState findSnapshot(long snapshotId) {
     return snapshots.get(snapshotId);
+  }
+
+  RemovedProperties getRemovedProperties() {
+    return removedProperties;
   }
 
   /** Returns the stored snapshots after {@code snapshotId}, oldest first. */

@@ -361,6 +361,38 @@ final class TransactionBuilder implements DefinitionBatch {
   }
 
   /**
+   * As {@link #isStale}, and also true if the rows of such a table were changed by a statement, if
+   * a table or property was created and removed again, or if the history is incomplete.
+   *
+   * @param sequence the catalog's sequence before this batch was built
+   */
+  boolean mayHaveConcurrentChange(long sequence) {
+    Set<Long> tableIds =
+        tablesByName.keySet().stream()
+            .flatMap(name -> findDefinition(snapshot, name).stream())
+            .map(TableDefinition::tableId)
+            .collect(Collectors.toSet());
+    synchronized (state) {
+      return isStale()
+          || state.findSnapshot(snapshot.snapshotId()) == null
+          || state.listSnapshotsAfter(snapshot.snapshotId()).stream()
+              .flatMap(later -> Stream.ofNullable(later.commit()))
+              .flatMap(commit -> commit.updates().stream())
+              .filter(update -> update.operation().isStatement())
+              .anyMatch(
+                  update ->
+                      tableIds.contains(update.tableId())
+                          || (update.definition() instanceof TableDefinition table
+                              && tablesByName.containsKey(table.name())))
+          || state
+              .getRemovedProperties()
+              .mayHaveRemoval(
+                  sequence,
+                  key -> readKeys.contains(key) || readPrefixes.stream().anyMatch(key::startsWith));
+    }
+  }
+
+  /**
    * Throws {@code UNDEFINED_TABLE} if this batch changes a table that has taken the name of one
    * that {@code earlier} has read.
    */

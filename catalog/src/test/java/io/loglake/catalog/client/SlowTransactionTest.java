@@ -7,7 +7,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.TestCluster;
 import io.loglake.catalog.TestTables;
-import io.loglake.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -21,7 +20,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class SlowTransactionTest {
   /** The sleep replaces the creation of many topics, which is part of building the batch. */
   @Test
-  @ExpectedFailure(value = "OP6", message = "it exceeded catalog.request_timeout")
   void commitsASlowBatchAfterTheCreationOfAnUnrelatedTable(@TempDir Path directory) {
     try (var cluster = new TestCluster(directory, 1).startAll()) {
       CatalogClient other = cluster.startClient("other");
