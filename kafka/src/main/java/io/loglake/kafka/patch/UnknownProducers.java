@@ -1,6 +1,7 @@
 package io.loglake.kafka.patch;
 
 import com.google.common.cache.CacheBuilder;
+import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -18,12 +19,16 @@ import org.jspecify.annotations.Nullable;
  * again. A producer begins its retries with its earliest unacknowledged batch.
  */
 final class UnknownProducers {
-  /** An evicted producer is refused once more. */
-  private static final int MAX_PRODUCER_COUNT = 20_000;
+  /** A producer whose refusal has expired is refused once more. */
+  private static final Duration REFUSAL_RETENTION = Duration.ofMinutes(10);
 
+  /**
+   * A size limit would evict refusals before their retries arrive. Each entry is smaller than the
+   * state that Kafka keeps, without a limit, once it has appended the producer's batch.
+   */
   private final Map<ProducerKey, Integer> lastRefusedSequences =
       CacheBuilder.newBuilder()
-          .maximumSize(MAX_PRODUCER_COUNT)
+          .expireAfterWrite(REFUSAL_RETENTION)
           .<ProducerKey, Integer>build()
           .asMap();
 

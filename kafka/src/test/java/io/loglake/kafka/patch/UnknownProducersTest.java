@@ -3,7 +3,6 @@ package io.loglake.kafka.patch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.loglake.kafka.log.LogWitnessTest;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class UnknownProducersTest {
   @Test
-  @ExpectedFailure(value = "N327", message = "refused retries")
   void acceptsTheRetriesOfManyForgottenProducers(@TempDir Path directory) throws IOException {
     var producers = new UnknownProducers();
     var partition = new TopicIdPartition(Uuid.ONE_UUID, 0, "events");
@@ -33,8 +31,12 @@ class UnknownProducersTest {
                         .firstBatch())
             .toList();
     try (UnifiedLog log = LogWitnessTest.createLog(directory)) {
-      batches.forEach(batch -> producers.shouldRefuseBatch(partition, log, batch));
-
+      assertEquals(
+          batches.size(),
+          batches.stream()
+              .filter(batch -> producers.shouldRefuseBatch(partition, log, batch))
+              .count(),
+          "refused first attempts");
       assertEquals(
           0,
           batches.stream()
