@@ -18,11 +18,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A controller's record, on its disk, that it commits no metadata with one silent controller. It
- * admits that peer again only after the catalog has accepted a {@link DiskGeneration} that is later
- * than the record's deletion. If a disk with the latest generation has the record, the third
- * controller therefore has all metadata that a rollback may have removed, and {@link
- * DiskVerification} does not wait for the silent one.
+ * A controller's record, on its disk, that it commits no metadata and no records with one silent
+ * controller. It admits that peer again only after the catalog has accepted a {@link
+ * DiskGeneration} that is later than the record's deletion. If a disk with the latest generation
+ * has the record, the third controller therefore has all metadata that a rollback may have removed,
+ * and {@link DiskVerification} does not wait for the silent one.
  */
 final class ControllerExclusion {
   static final String FILE_NAME = "excluded-controller.v1";
@@ -70,7 +70,8 @@ final class ControllerExclusion {
   }
 
   /** Runs one check. Must precede each {@link #confirmGeneration} on the same thread. */
-  synchronized void checkPeers(KafkaRegistry registry, Map<String, KafkaPeers.Status> statuses)
+  synchronized void checkPeers(
+      KafkaRegistry registry, Map<String, KafkaPeers.Status> statuses, KafkaMetadata metadata)
       throws IOException {
     int brokerId = registry.findBrokerId(nodeId);
     if (filter == null
@@ -96,7 +97,10 @@ final class ControllerExclusion {
     } else if (state == State.READMITTING || !silentIds.contains(silentId)) {
       deleteFile();
       state = State.READMITTING;
-    } else if (filter.isBlockInEffect() && Files.notExists(file)) {
+    } else if (filter.isBlockInEffect()
+        && !metadata.isBrokerActive(silentId)
+        && Files.notExists(file)) {
+      // A fenced broker leads no partition, and without metadata it learns of no new leadership.
       String silentNodeId = registry.getBroker(silentId).nodeId();
       LOG.info("Excluding the silent Kafka controller {} until it returns", silentNodeId);
       DurableFiles.writeFile(file, silentNodeId.getBytes(StandardCharsets.UTF_8));

@@ -1,5 +1,7 @@
 package io.loglake.kafka;
 
+import io.loglake.core.Futures;
+import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.ingest.KafkaRegistry;
 import io.loglake.kafka.log.InSyncHistory;
@@ -8,19 +10,24 @@ import io.loglake.kafka.log.LogTailRecovery;
 import io.loglake.kafka.log.LogWitness;
 import io.loglake.kafka.log.ReplicaRecovery;
 import io.loglake.kafka.log.SegmentFiles;
+import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
+import io.loglake.rpc.RpcServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.server.common.TopicIdPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,12 +35,14 @@ import org.slf4j.LoggerFactory;
  * Compares a disk with those of all other nodes before Kafka starts, if neither its {@link
  * DiskGeneration} nor its {@link LogWitness} excludes a rollback. Fewer nodes do not suffice: the
  * in-sync sets that would show which ones hold every record may have been rolled back too. Only
- * {@link StoppedPeers} may be absent, and nodes without which the others provably have all
- * metadata, and so the true sets.
+ * {@link StoppedPeers} may be absent, and the nodes that {@link AbsentNodes} shows to have nothing
+ * that the others lack.
  */
 final class DiskVerification {
   private static final Logger LOG = LoggerFactory.getLogger(DiskVerification.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final RpcMethod GET_DISK_STATE = new RpcMethod("kafka.get_disk_state", false);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
 
   private final String nodeId;
   private final KafkaDisk disk;
@@ -41,6 +50,10 @@ final class DiskVerification {
   private final LogWitness witness;
   private final ReplicaRecovery recovery;
   private final LogTailRecovery tailRecovery;
+  private final RpcClient rpcClient;
+
+  /** The controller that the disk's last run had excluded, while a verification is in progress. */
+  private volatile int excludedId = AbsentNodes.NO_ID;
 
   DiskVerification(
       String nodeId,
@@ -48,13 +61,24 @@ final class DiskVerification {
       LogDirectory logDirectory,
       LogWitness witness,
       ReplicaRecovery recovery,
-      LogTailRecovery tailRecovery) {
+      LogTailRecovery tailRecovery,
+      RpcClient rpcClient) {
     this.nodeId = nodeId;
     this.disk = disk;
     this.logDirectory = logDirectory;
     this.witness = witness;
     this.recovery = recovery;
     this.tailRecovery = tailRecovery;
+    this.rpcClient = rpcClient;
+  }
+
+  /** {@code isVerified} returns whether this disk has everything that its node acknowledged. */
+  void registerHandler(RpcServer rpcServer, BooleanSupplier isVerified) {
+    rpcServer.registerHandler(
+        GET_DISK_STATE,
+        _ ->
+            CompletableFuture.completedFuture(
+                Json.encode(new AbsentNodes.PeerDisk(isVerified.getAsBoolean(), excludedId))));
   }
 
   /**
@@ -67,30 +91,35 @@ final class DiskVerification {
       Optional<String> excludedNodeId,
       boolean acceptsDataLoss)
       throws IOException, InterruptedException {
+    excludedId = excludedNodeId.map(registry::findBrokerId).orElse(AbsentNodes.NO_ID);
+    try {
+      return compareWithPeers(registry, stoppedNodeIds, acceptsDataLoss);
+    } finally {
+      excludedId = AbsentNodes.NO_ID;
+    }
+  }
+
+  private boolean compareWithPeers(
+      KafkaRegistry registry, Set<String> stoppedNodeIds, boolean acceptsDataLoss)
+      throws IOException, InterruptedException {
     while (registry.brokers().size() > 1) {
       Map<KafkaRegistry.Broker, LogDirectory.LogEnd> metadataEnds =
           recovery.fetchMetadataLogEnds(registry, 0);
-      Set<Integer> absentIds =
-          registry.brokers().stream()
-              .map(KafkaRegistry.Broker::nodeId)
-              .filter(id -> !id.equals(nodeId) && !stoppedNodeIds.contains(id))
-              .map(registry::findBrokerId)
-              .collect(Collectors.toCollection(HashSet::new));
-      List<Integer> peerIds =
-          metadataEnds.keySet().stream().map(peer -> registry.findBrokerId(peer.nodeId())).toList();
-      peerIds.forEach(absentIds::remove);
       try {
-        if (acceptsDataLoss
-            || absentIds.stream()
-                .allMatch(
-                    id -> isMetadataCompleteWithout(id, registry, metadataEnds, excludedNodeId))) {
+        AbsentNodes absentNodes = findAbsentNodes(registry, metadataEnds.keySet(), stoppedNodeIds);
+        if (!absentNodes.absentIds().isEmpty()) {
+          // A peer's own verification may have replaced its metadata log since the first request.
+          metadataEnds.replaceAll(
+              (peer, _) -> logDirectory.fetchLogEnd(peer, Topic.CLUSTER_METADATA_TOPIC_PARTITION));
+        }
+        if (acceptsDataLoss || absentNodes.isMetadataComplete()) {
           if (registry.isOnlyController(nodeId) && isMetadataBehind(metadataEnds.values())) {
             return false;
           }
           logDirectory.copyLatestMetadataLog(metadataEnds);
           logDirectory.createAssignedPartitions(registry.findBrokerId(nodeId));
           Optional<InSyncHistory> history = readHistory();
-          if (acceptsDataLoss || canSkipBrokers(absentIds, peerIds, registry, history)) {
+          if (acceptsDataLoss || canSkipBrokers(absentNodes, history)) {
             return copyPartitions(metadataEnds.keySet(), registry, history);
           }
         }
@@ -112,51 +141,48 @@ final class DiskVerification {
     return peerEnds.stream().anyMatch(end -> LogDirectory.LogEnd.ORDER.compare(end, localEnd) > 0);
   }
 
-  /** Returns whether this node and the peers have all committed metadata of {@code absentId}. */
-  private static boolean isMetadataCompleteWithout(
-      int absentId,
-      KafkaRegistry registry,
-      Map<KafkaRegistry.Broker, LogDirectory.LogEnd> peerEnds,
-      Optional<String> excludedNodeId) {
-    int controllerCount = registry.controllerCount();
-    if (controllerCount == 1) {
-      // The brokers' copies are the only evidence of that controller's rollback.
-      return false;
+  /** Throws if one of {@code peers} fails. */
+  private AbsentNodes findAbsentNodes(
+      KafkaRegistry registry, Set<KafkaRegistry.Broker> peers, Set<String> stoppedNodeIds) {
+    Map<Integer, AbsentNodes.PeerDisk> peerDisks = new HashMap<>();
+    for (KafkaRegistry.Broker peer : peers) {
+      byte[] response =
+          Futures.await(
+              rpcClient.call(peer.rpcAddress(), GET_DISK_STATE, new byte[0], CALL_TIMEOUT));
+      peerDisks.put(
+          registry.findBrokerId(peer.nodeId()), Json.decode(response, AbsentNodes.PeerDisk.class));
     }
-    List<LogDirectory.LogEnd> controllerEnds =
-        peerEnds.entrySet().stream()
-            .filter(peer -> registry.findBrokerId(peer.getKey().nodeId()) <= controllerCount)
-            .map(Map.Entry::getValue)
-            .toList();
-    // A log counts as incomplete until its node has verified its disk and started Kafka.
-    return absentId > controllerCount
-        || 2 * controllerEnds.stream().filter(end -> !end.isIncomplete()).count() > controllerCount
-        || (excludedNodeId.equals(Optional.of(registry.getBroker(absentId).nodeId()))
-            && !controllerEnds.isEmpty());
+    int localId = registry.findBrokerId(nodeId);
+    Set<Integer> stoppedIds =
+        stoppedNodeIds.stream().map(registry::findBrokerId).collect(Collectors.toSet());
+    Set<Integer> absentIds =
+        registry.brokers().stream()
+            .map(broker -> registry.findBrokerId(broker.nodeId()))
+            .filter(id -> id != localId && !stoppedIds.contains(id) && !peerDisks.containsKey(id))
+            .collect(Collectors.toSet());
+    return new AbsentNodes(
+        localId, registry.controllerCount(), excludedId, stoppedIds, absentIds, peerDisks);
   }
 
-  /**
-   * Returns whether one of {@code peerIds} has each acknowledged record that this node shares with
-   * one of {@code absentIds}.
-   */
-  private boolean canSkipBrokers(
-      Set<Integer> absentIds,
-      List<Integer> peerIds,
-      KafkaRegistry registry,
-      Optional<InSyncHistory> history)
+  /** Returns whether no local log needs the records of {@code absentNodes}. */
+  private boolean canSkipBrokers(AbsentNodes absentNodes, Optional<InSyncHistory> history)
       throws IOException {
-    if (absentIds.isEmpty() || history.isEmpty()) {
-      return absentIds.isEmpty();
+    if (history.isEmpty()) {
+      return absentNodes.absentIds().isEmpty();
     }
-    return SegmentFiles.listPartitions(logDirectory.getPath()).stream()
-        .map(logDirectory::readPartitionId)
-        .flatMap(partition -> history.get().findLastWritableState(partition).stream())
-        .map(InSyncHistory.State::inSyncIds)
-        .filter(inSyncIds -> inSyncIds.contains(registry.findBrokerId(nodeId)))
-        .allMatch(
-            inSyncIds ->
-                Collections.disjoint(inSyncIds, absentIds)
-                    || !Collections.disjoint(inSyncIds, peerIds));
+    for (TopicPartition partition : SegmentFiles.listPartitions(logDirectory.getPath())) {
+      TopicIdPartition partitionId = logDirectory.readPartitionId(partition);
+      if (!absentNodes.isPartitionComplete(
+          history.get().getReplicaIds(partitionId),
+          history
+              .get()
+              .findLastWritableState(partitionId)
+              .map(InSyncHistory.State::inSyncIds)
+              .orElse(List.of()))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

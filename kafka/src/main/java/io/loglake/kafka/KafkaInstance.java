@@ -83,7 +83,7 @@ final class KafkaInstance implements AutoCloseable {
             super.raftManager_$eq(manager);
           }
         };
-    broker = new MarkerRetainingBroker(sharedServer, witness, logValidator);
+    broker = new MarkerRetainingBroker(sharedServer, witness, peerFilter, logValidator);
     controller =
         configuration.processRoles().contains(ProcessRole.ControllerRole)
             ? new ControllerServer(sharedServer, KafkaRaftServer.configSchema(), storage._2())

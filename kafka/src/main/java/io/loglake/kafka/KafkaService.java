@@ -131,7 +131,9 @@ public final class KafkaService implements AutoCloseable {
     tailRecovery = new LogTailRecovery(logDirectory, this::isInSync, rpcServer, rpcClient);
     witness = new LogWitness(context, logDirectory);
     verification =
-        new DiskVerification(context.nodeId(), disk, logDirectory, witness, recovery, tailRecovery);
+        new DiskVerification(
+            context.nodeId(), disk, logDirectory, witness, recovery, tailRecovery, rpcClient);
+    verification.registerHandler(rpcServer, () -> run != null && !catchUp.isInProgress());
     repair = new LogRepair(logDirectory, recovery, this::getOpenLogs, rpcServer, rpcClient);
     checkpoints = new CheckpointRepair(logDirectory.getPath());
     peers = new KafkaPeers(context.nodeId(), catalog, rpcClient);
@@ -467,7 +469,9 @@ public final class KafkaService implements AutoCloseable {
       current.stopRequest().countDown();
       return;
     }
-    exclusion.checkPeers(current.registry(), peers.getStatuses());
+    if (current.kafka().findBrokerMetadata().orElse(null) instanceof KafkaMetadata metadata) {
+      exclusion.checkPeers(current.registry(), peers.getStatuses(), metadata);
+    }
     if (generation.advance()) {
       exclusion.confirmGeneration();
     }

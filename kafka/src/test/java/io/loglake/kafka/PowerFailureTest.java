@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Bytes;
 import io.loglake.core.Futures;
 import io.loglake.kafka.log.SegmentFiles;
+import io.loglake.testing.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ import org.apache.commons.io.FileUtils;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.storage.internals.log.EpochEntry;
@@ -40,23 +43,7 @@ class PowerFailureTest {
   @Test
   void startsWithLogsThatDivergedInALeaderChange() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
-      cluster.startControllers();
-      cluster.createTopic(List.of(List.of(1, 2, 3)));
-      cluster.produceRecords(0, 1, 100);
-      byte[] firstBatch = waitForEqualLogs(cluster, 1, 2, 3);
-      moveLeader(cluster, List.of(2, 1, 3));
-      cluster.produceRecords(0, 1, 200);
-      byte[] leaderLog = waitForEqualLogs(cluster, 1, 2, 3);
-      cutPower(cluster, 3);
-      // Instead of the new leader's batch, the followers have an uncommitted one of the old leader.
-      for (int number : List.of(1, 3)) {
-        Path segment = cluster.getFirstSegment(number, 0);
-        Files.write(
-            segment,
-            Bytes.concat(firstBatch, ByteBuffer.wrap(firstBatch.clone()).putLong(1).array()));
-        SegmentFiles.openEpochCheckpoint(segment.getParent()).write(List.of(new EpochEntry(0, 0)));
-        Files.deleteIfExists(getLogPath(cluster, number).resolve("replication-offset-checkpoint"));
-      }
+      byte[] leaderLog = cutPowerWithDivergedLogs(cluster, false);
 
       cluster.startNodes(1, 2, 3);
 
@@ -66,18 +53,79 @@ class PowerFailureTest {
     }
   }
 
+  /** The same disks result from a rollback after either tail was committed. */
   @Test
-  void startsWithoutABrokerThatIsNoController() throws IOException {
+  @ExpectedFailure(value = "CH5", message = "to be completed within")
+  void startsWithLogsThatDivergedBeforeASecondLeaderChange() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cutPowerWithDivergedLogs(cluster, true);
+
+      cluster.launchNodes(1, 2, 3);
+
+      assertThat(cluster.getNode(1).start()).succeedsWithin(Duration.ofSeconds(20));
+    }
+  }
+
+  /** The same disks result from a rollback of the other three after node 4 had returned. */
+  @Test
+  @ExpectedFailure(value = "N440", message = "to be completed within")
+  void startsWithoutABrokerThatCrashedBeforeThePowerFailure() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cluster.startControllers();
+      cluster.startNodes(4);
+      cluster.createTopic(List.of(List.of(4, 1, 2)));
+      cluster.stopNodes(4);
+      cluster.simulateCrash(4, true);
+      cluster.produceRecords(0, 10, 100);
+      cutPower(cluster, 3);
+
+      cluster.launchNodes(1, 2, 3);
+
+      assertThat(cluster.getNode(1).start()).succeedsWithin(Duration.ofSeconds(25));
+      cluster.waitForRecordCount(0, 10);
+    }
+  }
+
+  @Test
+  void keepsRecordsOfAnAbsentBrokerIfBothOtherReplicasWereRolledBack() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cluster.startControllers();
+      cluster.startNodes(4);
+      cluster.createTopic(List.of(List.of(1, 2, 4)));
+      cluster.produceRecords(0, 10, 100);
+      waitForEqualLogs(cluster, 4, 1, 2);
+      cutPower(cluster, 4);
+      Files.write(cluster.getFirstSegment(1, 0), new byte[0]);
+      Files.write(cluster.getFirstSegment(2, 0), new byte[0]);
+
+      cluster.launchNodes(1, 2, 3);
+      // Node 4 returns once node 1 has started without it, or has had the time to.
+      cluster.getNode(1).service().waitUntilStarted(Duration.ofSeconds(25));
+      cluster.startNodes(4);
+
+      try (var producer = cluster.createProducer()) {
+        var result = producer.send(new ProducerRecord<>(TOPIC, new byte[1]));
+        assertThat(Futures.await(result).offset()).as("the next offset").isEqualTo(10);
+      }
+    }
+  }
+
+  /** Node 1 is the last leader, and node 2 has the records that its rollback removes. */
+  @Test
+  void startsWithoutAnAbsentBrokerIfTheOtherControllersKeptTheirWitnesses() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
       cluster.startControllers();
       cluster.startNodes(4);
       cluster.createTopic(List.of(List.of(4, 1, 2)));
       cluster.produceRecords(0, 10, 100);
-      waitForEqualLogs(cluster, 4, 1, 2);
-      cutPower(cluster, 4);
+      cluster.stopNodes(4);
+      cluster.simulateCrash(4, true);
+      cluster.stopNodes(2);
+      cluster.stopNodes(1);
+      cluster.simulateCrash(1, true);
       Files.write(cluster.getFirstSegment(1, 0), new byte[0]);
 
-      cluster.startNodes(1, 2, 3);
+      cluster.startNodes(1, 2);
 
       cluster.produceRecords(0, 1, 100);
       cluster.waitForRecordCount(0, 11);
@@ -143,6 +191,32 @@ class PowerFailureTest {
       cluster.waitForRecordCount(0, 11);
       assertThat(cluster.getFirstSegment(2, 0)).isNotEmptyFile();
     }
+  }
+
+  /** Returns the log of node 2, which has the only batch of the second leader epoch. */
+  private byte[] cutPowerWithDivergedLogs(KafkaTestCluster cluster, boolean movesLeaderAgain)
+      throws IOException {
+    cluster.startControllers();
+    cluster.createTopic(List.of(List.of(1, 2, 3)));
+    cluster.produceRecords(0, 1, 100);
+    byte[] firstBatch = waitForEqualLogs(cluster, 1, 2, 3);
+    moveLeader(cluster, List.of(2, 1, 3));
+    cluster.produceRecords(0, 1, 200);
+    byte[] leaderLog = waitForEqualLogs(cluster, 1, 2, 3);
+    if (movesLeaderAgain) {
+      moveLeader(cluster, List.of(3, 1, 2));
+    }
+    cutPower(cluster, 3);
+    // Instead of the new leader's batch, the followers have an uncommitted one of the old leader.
+    for (int number : List.of(1, 3)) {
+      Path segment = cluster.getFirstSegment(number, 0);
+      Files.write(
+          segment,
+          Bytes.concat(firstBatch, ByteBuffer.wrap(firstBatch.clone()).putLong(1).array()));
+      SegmentFiles.openEpochCheckpoint(segment.getParent()).write(List.of(new EpochEntry(0, 0)));
+      Files.deleteIfExists(getLogPath(cluster, number).resolve("replication-offset-checkpoint"));
+    }
+    return leaderLog;
   }
 
   /** Stops nodes 1 to {@code nodeCount}, and undoes the leader changes of their shutdowns. */

@@ -277,6 +277,45 @@ class ReplicaRecoveryTest {
   }
 
   @Test
+  void startsTwoRebootedNodesThatHadBothExcludedTheThird() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cluster.startControllers();
+      cluster.createTopic(List.of(List.of(2, 1, 3)));
+      cluster.stopNodes(3);
+      cluster.simulateCrash(3, false);
+      cluster.produceRecords(0, 10, 100);
+      waitUntil("the exclusion", () -> Files.exists(getExclusionFile(cluster, 1)));
+      waitUntil("the exclusion", () -> Files.exists(getExclusionFile(cluster, 2)));
+      cluster.stopNodes(1, 2);
+      cluster.simulateCrash(1, true);
+      cluster.simulateCrash(2, true);
+      Files.write(cluster.getFirstSegment(2, 0), new byte[0]);
+
+      cluster.startNodes(1, 2);
+
+      cluster.produceRecords(0, 1, 100);
+      cluster.waitForRecordCount(0, 11);
+    }
+  }
+
+  @Test
+  void replicatesNoRecordsToABlockedPeer() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cluster.startControllers();
+      cluster.createTopic(List.of(List.of(1, 2, 3)));
+      cluster.produceRecords(0, 1, 100);
+      var filter = cluster.getNode(1).service().findKafka().orElseThrow().getPeerFilter();
+
+      filter.blockPeer(3);
+      cluster.produceRecords(0, 1, 100_000);
+
+      assertThat(Files.size(cluster.getFirstSegment(3, 0))).isLessThan(100_000);
+      filter.unblockPeer();
+      waitUntil("the record", () -> Files.size(cluster.getFirstSegment(3, 0)) > 100_000);
+    }
+  }
+
+  @Test
   void commitsNoMetadataWithAnExcludedControllerUntilTheCatalogKnows() throws Exception {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
       // Node 1 would restart Kafka after 30 checks without metadata, which ends the exclusion.

@@ -1,5 +1,7 @@
 package io.loglake.kafka.log;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metadata.PartitionChangeRecord;
 import org.apache.kafka.common.metadata.PartitionRecord;
@@ -21,6 +24,7 @@ public final class InSyncHistory {
   private final int minCount;
   private final Map<TopicIdPartition, State> currentStates = new HashMap<>();
   private final Map<TopicIdPartition, State> writableStates = new HashMap<>();
+  private final SetMultimap<TopicIdPartition, Integer> replicaIds = HashMultimap.create();
 
   /** A partition's in-sync set, and an upper bound of its leader epoch at that time. */
   public record State(List<Integer> inSyncIds, int maxLeaderEpoch) {}
@@ -61,9 +65,16 @@ public final class InSyncHistory {
     return Optional.ofNullable(writableStates.get(partition));
   }
 
+  /** Returns the brokers that have had a replica of the partition in the retained history. */
+  public Set<Integer> getReplicaIds(TopicIdPartition partition) {
+    return Set.copyOf(replicaIds.get(partition));
+  }
+
   private void applyRecord(ApiMessage message) {
     switch (message) {
       case PartitionRecord record -> {
+        replicaIds.putAll(
+            new TopicIdPartition(record.topicId(), record.partitionId()), record.replicas());
         // A snapshot bounds the epochs of the changes that precede it.
         writableStates.computeIfPresent(
             new TopicIdPartition(record.topicId(), record.partitionId()),
@@ -74,6 +85,9 @@ public final class InSyncHistory {
             record.topicId(), record.partitionId(), new State(record.isr(), record.leaderEpoch()));
       }
       case PartitionChangeRecord change -> {
+        replicaIds.putAll(
+            new TopicIdPartition(change.topicId(), change.partitionId()),
+            Objects.requireNonNullElse(change.replicas(), List.of()));
         State state =
             currentStates.getOrDefault(
                 new TopicIdPartition(change.topicId(), change.partitionId()),

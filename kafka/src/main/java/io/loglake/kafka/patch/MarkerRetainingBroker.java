@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MarkerRetainingBroker extends BrokerServer {
   private final LogWitness witness;
+  private final RaftPeerFilter peerFilter;
   private final ValidatingReplicaManager.LogValidator logValidator;
   private volatile @Nullable ValidatingReplicaManager validatingManager;
   private volatile boolean hasFailed;
@@ -28,9 +29,11 @@ public final class MarkerRetainingBroker extends BrokerServer {
   public MarkerRetainingBroker(
       SharedServer sharedServer,
       LogWitness witness,
+      RaftPeerFilter peerFilter,
       ValidatingReplicaManager.LogValidator logValidator) {
     super(sharedServer);
     this.witness = witness;
+    this.peerFilter = peerFilter;
     this.logValidator = logValidator;
   }
 
@@ -68,7 +71,8 @@ public final class MarkerRetainingBroker extends BrokerServer {
   public @Nullable ReplicaManager replicaManager() {
     if (validatingManager == null && super.replicaManager() instanceof ReplicaManager original) {
       original.removeMetrics();
-      validatingManager = new ValidatingReplicaManager(this, original, witness, logValidator);
+      validatingManager =
+          new ValidatingReplicaManager(this, original, witness, peerFilter, logValidator);
     }
     return validatingManager;
   }

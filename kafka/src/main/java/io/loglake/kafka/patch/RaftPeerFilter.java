@@ -18,7 +18,8 @@ import org.apache.kafka.raft.RaftUtil;
 
 /**
  * Keeps one peer's fetches, votes and responses from this node's Raft client, so that the two
- * commit no metadata and elect no leader together.
+ * commit no metadata and elect no leader together. {@link ValidatingReplicaManager} refuses its
+ * fetches of partitions too.
  */
 public final class RaftPeerFilter {
   private final Set<Integer> senderIds = new HashSet<>();
@@ -75,6 +76,11 @@ public final class RaftPeerFilter {
     Set<Integer> result = Set.copyOf(senderIds);
     senderIds.clear();
     return result;
+  }
+
+  /** Returns whether the broker {@code replicaId} may fetch a partition as a follower. */
+  boolean admitFollower(int replicaId) {
+    return recordSenders(List.of(replicaId));
   }
 
   private synchronized void confirmBlock() {

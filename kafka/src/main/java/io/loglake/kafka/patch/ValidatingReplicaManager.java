@@ -72,6 +72,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
   private final UnknownProducers unknownProducers = new UnknownProducers();
   private final MarkerRetainingBroker broker;
   private final LogWitness witness;
+  private final RaftPeerFilter peerFilter;
   private final LogValidator logValidator;
   private final CountDownLatch shutdownRequest = new CountDownLatch(1);
 
@@ -85,6 +86,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
       MarkerRetainingBroker broker,
       ReplicaManager original,
       LogWitness witness,
+      RaftPeerFilter peerFilter,
       LogValidator logValidator) {
     // The superclass constructor calls createReplicaFetcherManager.
     this.witness = witness;
@@ -111,6 +113,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
         original.directoryEventHandler(),
         original.defaultActionQueue());
     this.broker = broker;
+    this.peerFilter = peerFilter;
     this.logValidator = logValidator;
   }
 
@@ -262,6 +265,13 @@ public final class ValidatingReplicaManager extends ReplicaManager {
       ReplicaQuota quota,
       boolean keepsFollowerState) {
     List<Tuple2<TopicIdPartition, LogReadResult>> results = new ArrayList<>();
+    if (parameters.isFromFollower() && !peerFilter.admitFollower(parameters.replicaId)) {
+      // A follower retries this error.
+      for (var request : CollectionConverters.asJava(requests)) {
+        results.add(Tuple2.apply(request._1(), new LogReadResult(Errors.NOT_LEADER_OR_FOLLOWER)));
+      }
+      return CollectionConverters.asScala(results);
+    }
     long stamp;
     do {
       results.clear();
