@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +64,7 @@ final class BrokerHealth {
   private final AtomicBoolean hasDiskProgress = new AtomicBoolean();
   private final Map<Fault, Integer> failedCheckCounts = new EnumMap<>(Fault.class);
   private long lastMetadataOffset;
+  private Set<List<Integer>> replicaSets = Set.of();
 
   // Cached, because the status must be available while the disk hangs.
   private volatile boolean isFull;
@@ -109,6 +112,21 @@ final class BrokerHealth {
     return !disk.isFull()
         && peers.getStatuses().values().stream()
             .noneMatch(peer -> peer.isRunning() && peer.isFull());
+  }
+
+  /** Returns the ids of the running brokers, this one included, whose disks can take a replica. */
+  Set<Integer> listBrokersWithSpace(KafkaRegistry registry) {
+    Map<String, KafkaPeers.Status> statuses = new HashMap<>(peers.getStatuses());
+    statuses.put(context.nodeId(), getStatus(true));
+    return statuses.entrySet().stream()
+        .filter(entry -> entry.getValue().isRunning() && !entry.getValue().isNearlyFull())
+        .map(entry -> registry.findBrokerId(entry.getKey()))
+        .collect(Collectors.toSet());
+  }
+
+  /** Sets the broker ids of each partition's replicas. They stay in use while Kafka is stopped. */
+  void setReplicaSets(Set<List<Integer>> sets) {
+    replicaSets = sets;
   }
 
   /** Runs one check of a broker that was started with {@code registry}. */
@@ -163,6 +181,20 @@ final class BrokerHealth {
     }
   }
 
+  /** Waits for free inodes and file descriptors. {@link #waitForSpace} handles a full disk. */
+  void waitForFreeFiles(Runnable freeSpace) throws InterruptedException {
+    for (int checkCount = 1; !disk.isFull(); checkCount++) {
+      try {
+        disk.probeFileCreation();
+        return;
+      } catch (IOException exception) {
+        logWait(checkCount, "it cannot create files: " + exception);
+      }
+      freeSpace.run();
+      Thread.sleep(checkInterval);
+    }
+  }
+
   /** Waits until a write completes, which may fail on a full disk. */
   void waitForDiskProgress() throws InterruptedException {
     for (int checkCount = 1; !hasDiskProgress.get() && !isFull; checkCount++) {
@@ -173,7 +205,7 @@ final class BrokerHealth {
 
   /**
    * Listens on {@code kafka.port} in place of the stopped broker until the peers can connect. A
-   * partial network partition prolongs the wait only while all other nodes run Kafka.
+   * partial network partition prolongs the wait only while the cluster can do without this node.
    */
   void waitUntilReachable(KafkaRegistry.Broker self, Supplier<@Nullable KafkaRegistry> registry)
       throws IOException, InterruptedException {
@@ -237,7 +269,7 @@ final class BrokerHealth {
     }
     Map<String, KafkaPeers.Status> statuses = new HashMap<>(peers.getRecentStatuses());
     statuses.put(context.nodeId(), getStatus(true));
-    return NetworkPartitions.listCommonEndpoints(registry, statuses);
+    return NetworkPartitions.listCommonEndpoints(registry, statuses, replicaSets);
   }
 
   private static void logWait(int checkCount, String cause) {

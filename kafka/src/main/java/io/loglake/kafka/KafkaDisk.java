@@ -1,6 +1,8 @@
 package io.loglake.kafka;
 
+import com.google.common.io.Closer;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -14,6 +16,7 @@ class KafkaDisk {
   private static final long MAX_RESERVE_BYTES = 1L << 30;
 
   private static final int MIN_RUNNING_BYTES = 4 << 20;
+  private static final int MIN_FREE_FILE_COUNT = 32;
   private static final long MIN_SEGMENT_BYTES = 64 << 10;
 
   private final Path directory;
@@ -40,6 +43,20 @@ class KafkaDisk {
         StandardOpenOption.CREATE,
         StandardOpenOption.WRITE,
         StandardOpenOption.DSYNC);
+  }
+
+  /** Throws unless there are inodes and file descriptors for {@link #MIN_FREE_FILE_COUNT} files. */
+  final void probeFileCreation() throws IOException {
+    try (Closer closer = Closer.create()) {
+      for (int index = 0; index < MIN_FREE_FILE_COUNT; index++) {
+        closer.register(
+            FileChannel.open(
+                directory.resolve("probe-" + index),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE));
+      }
+    }
   }
 
   /** Returns whether only the reserve is left, which is for replication, metadata and trimming. */

@@ -10,6 +10,7 @@ import io.loglake.kafka.patch.RaftPeerFilter;
 import io.loglake.kafka.patch.TransactionStartTimes;
 import io.loglake.kafka.patch.ValidatingReplicaManager;
 import io.loglake.kafka.patch.WitnessRaftLog;
+import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.List;
@@ -51,6 +52,7 @@ final class KafkaInstance implements AutoCloseable {
   private volatile boolean isControllerRunning;
   private volatile boolean isBrokerRunning;
   private volatile boolean isControllerStopping;
+  private volatile boolean hasFatalIoFault;
   private long endOffsetSum;
 
   KafkaInstance(
@@ -96,6 +98,11 @@ final class KafkaInstance implements AutoCloseable {
    */
   private FaultHandler createFaultHandler(String name, boolean isFatal, Runnable action) {
     return (message, cause) -> {
+      if (isFatal
+          && cause != null
+          && Throwables.getCausalChain(cause).stream().anyMatch(IOException.class::isInstance)) {
+        hasFatalIoFault = true;
+      }
       boolean isReadAfterClose =
           isControllerStopping
               && cause != null
@@ -149,6 +156,11 @@ final class KafkaInstance implements AutoCloseable {
 
   boolean hasFailed() {
     return broker.hasFailed();
+  }
+
+  /** Returns whether a file operation has failed, as it does without inodes or descriptors. */
+  boolean hasIoFailure() {
+    return hasFatalIoFault || broker.hasOfflineLogDirectory();
   }
 
   @VisibleForTesting

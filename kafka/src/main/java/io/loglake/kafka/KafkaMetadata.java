@@ -2,8 +2,11 @@ package io.loglake.kafka;
 
 import com.google.common.primitives.Ints;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -29,6 +32,13 @@ record KafkaMetadata(MetadataImage image) {
   Optional<PartitionRegistration> findPartition(TopicPartition partition) {
     return Optional.ofNullable(image.topics().getTopic(partition.topic()))
         .map(topic -> topic.partitions().get(partition.partition()));
+  }
+
+  /** Returns the distinct lists of replicas of all partitions. */
+  Set<List<Integer>> getReplicaSets() {
+    return getPartitions().values().stream()
+        .map(state -> Ints.asList(state.replicas))
+        .collect(Collectors.toSet());
   }
 
   boolean isInSync(TopicPartition partition, int brokerId) {

@@ -56,7 +56,7 @@ public final class KafkaService implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(50);
 
   /** One thread per task, because a task may block on the disk, the catalog or a peer. */
-  private static final int TASK_COUNT = 10;
+  private static final int TASK_COUNT = 11;
 
   private final NodeContext context;
   private final Catalog catalog;
@@ -149,8 +149,9 @@ public final class KafkaService implements AutoCloseable {
     scheduleRepeatedly(checkInterval, this::cancelOutdatedStart);
     scheduleRepeatedly(POLL_INTERVAL, () -> disk.rollLargeSegments(getOpenLogs()));
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::repairLogs);
-    scheduleRepeatedly(MAINTENANCE_INTERVAL, this::recordStartOffsets);
+    scheduleRepeatedly(MAINTENANCE_INTERVAL, this::recordCheckpointCopies);
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::updateCatalog);
+    scheduleRepeatedly(MAINTENANCE_INTERVAL, this::spreadReplicas);
     scheduleRepeatedly(
         MAINTENANCE_INTERVAL,
         () ->
@@ -197,7 +198,8 @@ public final class KafkaService implements AutoCloseable {
     Exit.setHaltProcedure(
         (status, _) -> {
           Run current = run;
-          if (current != null && disk.isFull()) {
+          if (current != null
+              && (disk.isFull() || (firstStart.isDone() && current.kafka().hasIoFailure()))) {
             current.kafka().markAsFailed();
             current.stopRequest().countDown();
           } else {
@@ -244,17 +246,17 @@ public final class KafkaService implements AutoCloseable {
   private void superviseKafka() {
     Supplier<Boolean> override = Suppliers.memoize(recovery::consumeDataLossOverride);
     Supplier<Boolean> acceptsDataLoss = () -> !firstStart.isDone() && override.get();
+    Runnable freeSpace = () -> runTask(() -> logDirectory.deleteTrimmedSegments(topics));
     while (!isClosed) {
       try {
         if (firstStart.isDone()) {
           Thread.sleep(checkInterval);
           health.waitForDiskProgress();
+          health.waitForFreeFiles(freeSpace);
           health.waitUntilReachable(
               registration.getLocalBroker(), () -> registryProperty.read().value());
         }
-        health.waitForSpace(
-            () -> registryProperty.read().value(),
-            () -> runTask(() -> logDirectory.deleteTrimmedSegments(topics)));
+        health.waitForSpace(() -> registryProperty.read().value(), freeSpace);
         runKafka(registration.waitForRegistration(acceptsDataLoss), acceptsDataLoss.get());
         if (isClosed) {
           publishShutdown();
@@ -340,10 +342,11 @@ public final class KafkaService implements AutoCloseable {
       waitForFault(current, stepDetector);
       // Not on this thread, which must stop Kafka even while the disk hangs.
       Uninterruptibles.joinUninterruptibly(
-          Thread.startVirtualThread(() -> runTask(this::recordStartOffsets)), MAINTENANCE_INTERVAL);
+          Thread.startVirtualThread(() -> runTask(this::recordCheckpointCopies)),
+          MAINTENANCE_INTERVAL);
     } catch (RuntimeException failure) {
       if (current.kafka().hasFailed() && !isClosed) {
-        LOG.warn("Starting Kafka again, because it failed on a full disk: {}", failure.toString());
+        LOG.warn("Starting Kafka again, because a write failed: {}", failure.toString());
         return;
       }
       // The registry may have changed back between the cancellation and the end of the shutdown.
@@ -416,6 +419,7 @@ public final class KafkaService implements AutoCloseable {
       }
       current.kafka().resetFutureTransactionStarts();
       KafkaMetadata metadata = current.kafka().findBrokerMetadata().orElseThrow();
+      health.setReplicaSets(metadata.getReplicaSets());
       Optional<BrokerHealth.Fault> fault =
           health.findFault(
               current.registry(),
@@ -499,11 +503,21 @@ public final class KafkaService implements AutoCloseable {
     }
   }
 
-  private void recordStartOffsets() throws IOException {
+  /** Only the active controller's node plans, so that no two plans move the same partition. */
+  private void spreadReplicas() {
+    if (run instanceof Run current
+        && current.kafka().findActiveController().isPresent()
+        && current.kafka().findBrokerMetadata().orElse(null) instanceof KafkaMetadata metadata
+        && registryProperty.read().value() instanceof KafkaRegistry registry) {
+      ReplicaZones.spreadReplicas(metadata, health.listBrokersWithSpace(registry), topics);
+    }
+  }
+
+  private void recordCheckpointCopies() throws IOException {
     Set<UnifiedLog> logs = getOpenLogs();
     // A stopped or failed broker lists no logs.
     if (!logs.isEmpty()) {
-      checkpoints.recordStartOffsets(logs);
+      checkpoints.recordCopies(logs);
     }
   }
 

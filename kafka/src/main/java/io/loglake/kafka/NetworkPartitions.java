@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds the Kafka nodes without which the others and the writers are fully connected. */
 final class NetworkPartitions {
@@ -40,27 +42,43 @@ final class NetworkPartitions {
   }
 
   /**
-   * Returns the nodes that are an endpoint of every failed link, in the order of {@code registry}.
-   * Returns none unless all nodes are known to run Kafka, because a second stopped node could leave
-   * a partition or the controllers without a majority.
+   * Returns the nodes that are an endpoint of every failed link between running nodes, in the order
+   * of {@code registry}. Omits a node that shares one of {@code replicaSets}, or the controller
+   * quorum, with a node that is not known to run Kafka, because neither survives a second stop.
    */
   static List<String> listCommonEndpoints(
-      KafkaRegistry registry, Map<String, KafkaPeers.Status> statusesByNodeId) {
+      KafkaRegistry registry,
+      Map<String, KafkaPeers.Status> statusesByNodeId,
+      Set<List<Integer>> replicaSets) {
+    Map<String, KafkaPeers.Status> runningNodes =
+        Maps.filterValues(statusesByNodeId, KafkaPeers.Status::isRunning);
     List<String> nodeIds = registry.brokers().stream().map(KafkaRegistry.Broker::nodeId).toList();
     List<List<String>> failedLinks = new ArrayList<>();
     for (String nodeId : nodeIds) {
-      KafkaPeers.Status status = statusesByNodeId.get(nodeId);
-      if (status == null || !status.isRunning()) {
-        return List.of();
+      if (runningNodes.get(nodeId) instanceof KafkaPeers.Status status) {
+        status.unreachableNodeIds().forEach(targetId -> failedLinks.add(List.of(nodeId, targetId)));
+        status.writerUnreachableNodeIds().forEach(targetId -> failedLinks.add(List.of(targetId)));
       }
-      status.unreachableNodeIds().forEach(targetId -> failedLinks.add(List.of(nodeId, targetId)));
-      status.writerUnreachableNodeIds().forEach(targetId -> failedLinks.add(List.of(targetId)));
     }
+    failedLinks.removeIf(link -> !runningNodes.keySet().containsAll(link));
+    if (failedLinks.isEmpty()) {
+      return List.of();
+    }
+    Set<Integer> runningIds =
+        nodeIds.stream()
+            .filter(runningNodes::containsKey)
+            .map(registry::findBrokerId)
+            .collect(Collectors.toSet());
+    List<Integer> controllerIds =
+        IntStream.rangeClosed(1, registry.controllerCount()).boxed().toList();
+    Set<Integer> requiredIds =
+        Stream.concat(replicaSets.stream(), Stream.of(controllerIds))
+            .filter(ids -> !runningIds.containsAll(ids))
+            .flatMap(List::stream)
+            .collect(Collectors.toSet());
     return nodeIds.stream()
-        .filter(
-            nodeId ->
-                !failedLinks.isEmpty()
-                    && failedLinks.stream().allMatch(link -> link.contains(nodeId)))
+        .filter(nodeId -> failedLinks.stream().allMatch(link -> link.contains(nodeId)))
+        .filter(nodeId -> !requiredIds.contains(registry.findBrokerId(nodeId)))
         .toList();
   }
 }

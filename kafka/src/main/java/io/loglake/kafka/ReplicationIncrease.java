@@ -18,7 +18,7 @@ import org.apache.kafka.common.config.ConfigResource;
 
 /** Gives every topic three replicas once a cluster with one controller has grown to three nodes. */
 final class ReplicationIncrease {
-  private static final int REPLICA_COUNT = 3;
+  static final int REPLICA_COUNT = 3;
 
   private ReplicationIncrease() {}
 

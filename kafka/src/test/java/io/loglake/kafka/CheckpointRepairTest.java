@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import io.loglake.core.Futures;
 import io.loglake.kafka.log.SegmentFiles;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +75,6 @@ class CheckpointRepairTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N323", message = "[the leader epoch of offset 5]")
   void repairsAChangedDigitOfAnEpochCheckpoint() throws IOException {
     Path file = logPath.resolve("events-0/leader-epoch-checkpoint");
     assertThat(file).content().containsPattern("\n0 [01]\n");

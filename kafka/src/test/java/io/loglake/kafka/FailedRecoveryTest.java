@@ -82,6 +82,28 @@ class FailedRecoveryTest {
     }
   }
 
+  /** A lack of inodes or file descriptors fails the same calls, on a disk that has space. */
+  @Test
+  void startsAgainAfterAFileCannotBeCreated() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.startControllers();
+      cluster.createTopic(List.of(List.of(1)));
+      cluster.produceRecords(0, 10, 100);
+      KafkaService service = cluster.getNode(1).service();
+      Path probeFile = Files.createDirectory(cluster.getDataDirectory(1).resolve("probe-0"));
+
+      // Kafka replaces this checkpoint every five seconds.
+      Path temporaryFile =
+          cluster.getDataDirectory(1).resolve("log/replication-offset-checkpoint.tmp");
+      waitUntil("the obstacle", () -> Files.exists(Files.createDirectory(temporaryFile)));
+      waitUntil("the end of the run", () -> service.findKafka().isEmpty());
+
+      Files.delete(temporaryFile);
+      Files.delete(probeFile);
+      assertKeepsRecords(cluster, cluster.getNode(1));
+    }
+  }
+
   /** Each start advances the disk generation. */
   private static void waitForStarts(KafkaTestCluster cluster, int startCount) {
     long expectedValue = DiskGeneration.readCatalogValue(cluster.catalog, "kafka-1") + startCount;

@@ -50,6 +50,7 @@ class PartialCutTest {
   private final List<NodeInfo> writers = new ArrayList<>();
   private final Set<String> stoppedIds = ConcurrentHashMap.newKeySet();
   private List<String> nodeIds = List.of("a", "b", "c");
+  private Set<List<Integer>> replicaSets = Set.of(List.of(1, 2, 3));
   private volatile int maxBytesOfNodeA = Integer.MAX_VALUE;
   private long metadataOffset;
   private boolean isOnlyInSyncReplica;
@@ -123,13 +124,43 @@ class PartialCutTest {
 
   /** Nodes b and c are a controller majority and enough replicas to accept records. */
   @Test
-  @ExpectedFailure(value = "N86", message = "but could not find the following elements")
   void stopsANodeThatCannotOpenConnectionsWhileAFourthNodeIsDown() {
     nodeIds = List.of("a", "b", "c", "d");
     stoppedIds.add("d");
     startNodes(Map.of("a", Set.of("b", "c", "d")), Set.of());
 
     assertThat(runChecks(100)).containsExactly("a");
+  }
+
+  @Test
+  void keepsANodeRunningThatSharesAPartitionWithAStoppedOne() {
+    nodeIds = List.of("a", "b", "c", "d");
+    stoppedIds.add("d");
+    replicaSets = Set.of(List.of(1, 2, 3), List.of(1, 2, 4));
+    startNodes(Map.of("a", Set.of("b", "c", "d")), Set.of());
+
+    assertThat(runChecks(100)).isEmpty();
+  }
+
+  @Test
+  void stopsTheOtherEndpointIfTheLastSharesAPartitionWithAStoppedNode() {
+    nodeIds = List.of("a", "b", "c", "d");
+    stoppedIds.add("d");
+    replicaSets = Set.of(List.of(1, 2, 3), List.of(2, 3, 4));
+    startNodes(Map.of("a", Set.of("b"), "b", Set.of("a")), Set.of());
+
+    assertThat(runChecks(100)).containsExactly("a");
+  }
+
+  /** Nodes b and e have no partition in common, so both could stop. */
+  @Test
+  @ExpectedFailure(value = "N86", message = "but could not find the following elements")
+  void stopsAnEndpointOfEachOfTwoSeparateCuts() {
+    nodeIds = List.of("a", "b", "c", "d", "e");
+    replicaSets = Set.of(List.of(1, 2, 3), List.of(3, 4, 5));
+    startNodes(Map.of("a", Set.of("b"), "d", Set.of("e")), Set.of());
+
+    assertThat(runChecks(100)).containsExactly("b", "e");
   }
 
   /** Nodes a, d and e form a zone. They stop once they receive no metadata. */
@@ -225,6 +256,7 @@ class PartialCutTest {
     BrokerHealth health =
         new BrokerHealth(
             context, new KafkaTestCluster.TestDisk(directory), peers, reports, Duration.ZERO);
+    health.setReplicaSets(replicaSets);
     nodes.put(nodeId, new TestNode(peers, reports, health));
     peers.registerHandlers(getServer(nodeId), () -> getStatus(nodeId));
   }

@@ -3,16 +3,12 @@ package io.loglake.kafka.log;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
 import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
-import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.LogManager;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -30,14 +26,16 @@ public final class CheckpointRepair {
   private static final String START_OFFSETS_COPY = "log-start-offsets.v1";
 
   private final Path logDirectory;
+  private final LeaderEpochRepair leaderEpochs;
   private @Nullable Map<TopicPartition, Long> recordedOffsets;
 
   public CheckpointRepair(Path logDirectory) {
     this.logDirectory = logDirectory;
+    leaderEpochs = new LeaderEpochRepair(logDirectory);
   }
 
   /** {@code logs} must be all logs of a broker that has started. */
-  public synchronized void recordStartOffsets(Collection<UnifiedLog> logs) throws IOException {
+  public synchronized void recordCopies(Collection<UnifiedLog> logs) throws IOException {
     Map<TopicPartition, Long> offsets = new HashMap<>();
     logs.forEach(log -> offsets.put(log.topicPartition(), log.logStartOffset()));
     offsets.values().removeIf(offset -> offset == 0);
@@ -45,6 +43,7 @@ public final class CheckpointRepair {
       openCheckpoint(START_OFFSETS_COPY).write(offsets);
       recordedOffsets = offsets;
     }
+    leaderEpochs.recordEpochs(logs);
   }
 
   /** Kafka must not be running. */
@@ -68,9 +67,7 @@ public final class CheckpointRepair {
         checkpoint.write(confirmedOffsets);
       }
     }
-    for (Path directory : SegmentFiles.listLogDirectories(logDirectory)) {
-      repairLeaderEpochs(directory);
-    }
+    leaderEpochs.repairCheckpoints();
   }
 
   /** Returns no offsets if the file is malformed or unreadable. */
@@ -81,35 +78,6 @@ public final class CheckpointRepair {
       LOG.warn("Discarding {}: {}", logDirectory.resolve(fileName), exception.toString());
       return Optional.empty();
     }
-  }
-
-  private static void repairLeaderEpochs(Path directory) throws IOException {
-    LeaderEpochCheckpointFile checkpoint = SegmentFiles.openEpochCheckpoint(directory);
-    try {
-      var _ = checkpoint.read();
-    } catch (RuntimeException exception) {
-      LOG.warn("Rebuilding the leader epochs of {}: {}", directory, exception.toString());
-      checkpoint.write(scanLeaderEpochs(directory));
-    }
-  }
-
-  private static List<EpochEntry> scanLeaderEpochs(Path directory) throws IOException {
-    List<EpochEntry> entries = new ArrayList<>();
-    for (Path segment : SegmentFiles.listSegments(directory)) {
-      long[] nextOffset = {SegmentFiles.getBaseOffset(segment)};
-      var _ =
-          SegmentFiles.findBatchEnd(
-              segment,
-              0,
-              end -> {
-                if (entries.isEmpty() || end.leaderEpoch() > entries.getLast().epoch()) {
-                  entries.add(new EpochEntry(end.leaderEpoch(), nextOffset[0]));
-                }
-                nextOffset[0] = end.nextOffset();
-                return false;
-              });
-    }
-    return entries;
   }
 
   private OffsetCheckpointFile openCheckpoint(String fileName) throws IOException {

@@ -102,11 +102,7 @@ public final class LogDirectory {
 
     /** Returns -1 if the epoch is unknown. */
     int findEpoch(long offset) {
-      return Objects.requireNonNullElse(epochStarts, List.<EpochEntry>of()).stream()
-          .filter(entry -> entry.startOffset() <= offset)
-          .mapToInt(EpochEntry::epoch)
-          .max()
-          .orElse(-1);
+      return SegmentFiles.findEpoch(Objects.requireNonNullElse(epochStarts, List.of()), offset);
     }
   }
 

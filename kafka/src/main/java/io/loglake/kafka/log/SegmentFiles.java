@@ -95,6 +95,17 @@ public final class SegmentFiles {
     }
   }
 
+  /** Returns the leader epoch of {@code offset}, or -1 if no entry covers it. */
+  static int findEpoch(List<EpochEntry> entries, long offset) {
+    int epoch = -1;
+    for (EpochEntry entry : entries) {
+      if (entry.startOffset() <= offset) {
+        epoch = Math.max(epoch, entry.epoch());
+      }
+    }
+    return epoch;
+  }
+
   /** Ends the log at {@code position} of {@code segment}, whose indexes Kafka then rebuilds. */
   static void truncateLog(Path segment, long position) throws IOException {
     Path directory = Objects.requireNonNull(segment.getParent());

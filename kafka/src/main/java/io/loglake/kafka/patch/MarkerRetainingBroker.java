@@ -12,6 +12,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.metadata.KRaftMetadataCache;
 import org.apache.kafka.server.common.NodeToControllerChannelManager;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,12 @@ public final class MarkerRetainingBroker extends BrokerServer {
 
   /** Kafka reports a log that it could not load as a failure of the directory, asynchronously. */
   boolean canOpenLogs() {
-    return !hasFailed && !logDirFailureChannel().hasOfflineLogDir(config().metadataLogDir());
+    return !hasFailed && !hasOfflineLogDirectory();
+  }
+
+  public boolean hasOfflineLogDirectory() {
+    return logDirFailureChannel() instanceof LogDirFailureChannel channel
+        && channel.hasOfflineLogDir(config().metadataLogDir());
   }
 
   @Override
