@@ -12,32 +12,35 @@ import java.util.stream.IntStream;
  * unverified disks may have been rolled back, so the mere presence of a peer proves nothing. All
  * ids are broker ids.
  *
- * @param excludedId the controller in this disk's {@link ControllerExclusion}, or {@link #NO_ID}
+ * @param excludedIds the nodes in this disk's {@link ControllerExclusion}
  * @param stoppedIds the {@link StoppedPeers}, which are not in {@code absentIds}
  */
 record AbsentNodes(
     int localId,
     int controllerCount,
-    int excludedId,
+    Set<Integer> excludedIds,
     Set<Integer> stoppedIds,
     Set<Integer> absentIds,
     Map<Integer, PeerDisk> peerDisks) {
-  static final int NO_ID = -1;
-
   /**
    * @param isVerified whether the disk has everything that its node acknowledged
-   * @param excludedId the controller that the disk's last run had excluded, or {@link #NO_ID}
+   * @param excludedIds the nodes in the {@link ControllerExclusion} of an unverified disk
    */
-  record PeerDisk(boolean isVerified, int excludedId) {}
+  record PeerDisk(boolean isVerified, Set<Integer> excludedIds) {}
 
   /** Returns whether the present nodes have all committed metadata of the absent ones. */
   boolean isMetadataComplete() {
-    if (haveNoNewerData()) {
+    if (absentIds.isEmpty()) {
       return true;
     }
     if (controllerCount == 1) {
       // The brokers' copies are the only evidence of that controller's rollback.
       return false;
+    }
+    // Two absent controllers may have committed metadata without any present node.
+    if (areExcludedEverywhere()
+        && 2 * absentIds.stream().filter(id -> id <= controllerCount).count() < controllerCount) {
+      return true;
     }
     long verifiedCount = getVerifiedIds().stream().filter(id -> id <= controllerCount).count();
     // With one inactive controller, the other two both have each later commit.
@@ -45,7 +48,7 @@ record AbsentNodes(
         localId <= controllerCount
             && IntStream.rangeClosed(1, controllerCount)
                 .filter(id -> id != localId && !getVerifiedIds().contains(id))
-                .anyMatch(id -> id == excludedId || stoppedIds.contains(id));
+                .anyMatch(id -> excludedIds.contains(id) || stoppedIds.contains(id));
     return 2 * (verifiedCount + (hasInactivePeer ? 1 : 0)) > controllerCount;
   }
 
@@ -57,19 +60,20 @@ record AbsentNodes(
    * @param inSyncIds the last writable in-sync set, or empty if it is unknown
    */
   boolean isPartitionComplete(Collection<Integer> replicaIds, Collection<Integer> inSyncIds) {
-    return haveNoNewerData()
-        || Collections.disjoint(replicaIds, absentIds)
+    return Collections.disjoint(replicaIds, absentIds)
+        || (areExcludedEverywhere()
+            && !inSyncIds.isEmpty()
+            && Collections.disjoint(inSyncIds, absentIds))
         // Kafka does not elect a replica outside the set.
         || (!inSyncIds.isEmpty() && !inSyncIds.contains(localId))
         || !Collections.disjoint(inSyncIds, getVerifiedIds());
   }
 
-  /** A controller that both other nodes have excluded got nothing after any copy of their disks. */
-  private boolean haveNoNewerData() {
-    return absentIds.isEmpty()
-        || (absentIds.equals(Set.of(excludedId))
-            && !peerDisks.isEmpty()
-            && peerDisks.values().stream().allMatch(peer -> peer.excludedId() == excludedId));
+  /** Returns whether each present disk has all that its node exchanged with the absent nodes. */
+  private boolean areExcludedEverywhere() {
+    return excludedIds.containsAll(absentIds)
+        && peerDisks.values().stream()
+            .allMatch(peer -> peer.isVerified() || peer.excludedIds().containsAll(absentIds));
   }
 
   private Set<Integer> getVerifiedIds() {

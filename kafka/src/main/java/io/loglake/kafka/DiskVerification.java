@@ -1,5 +1,6 @@
 package io.loglake.kafka;
 
+import com.google.common.collect.Maps;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.internals.Topic;
@@ -52,8 +54,8 @@ final class DiskVerification {
   private final LogTailRecovery tailRecovery;
   private final RpcClient rpcClient;
 
-  /** The controller that the disk's last run had excluded, while a verification is in progress. */
-  private volatile int excludedId = AbsentNodes.NO_ID;
+  /** The brokers that the disk's last run had excluded, while a verification is in progress. */
+  private volatile Set<Integer> excludedIds = Set.of();
 
   DiskVerification(
       String nodeId,
@@ -78,7 +80,7 @@ final class DiskVerification {
         GET_DISK_STATE,
         _ ->
             CompletableFuture.completedFuture(
-                Json.encode(new AbsentNodes.PeerDisk(isVerified.getAsBoolean(), excludedId))));
+                Json.encode(new AbsentNodes.PeerDisk(isVerified.getAsBoolean(), excludedIds))));
   }
 
   /**
@@ -88,14 +90,14 @@ final class DiskVerification {
   boolean completeDisk(
       KafkaRegistry registry,
       Set<String> stoppedNodeIds,
-      Optional<String> excludedNodeId,
+      List<String> excludedNodeIds,
       boolean acceptsDataLoss)
       throws IOException, InterruptedException {
-    excludedId = excludedNodeId.map(registry::findBrokerId).orElse(AbsentNodes.NO_ID);
+    excludedIds = excludedNodeIds.stream().map(registry::findBrokerId).collect(Collectors.toSet());
     try {
       return compareWithPeers(registry, stoppedNodeIds, acceptsDataLoss);
     } finally {
-      excludedId = AbsentNodes.NO_ID;
+      excludedIds = Set.of();
     }
   }
 
@@ -144,24 +146,30 @@ final class DiskVerification {
   /** Throws if one of {@code peers} fails. */
   private AbsentNodes findAbsentNodes(
       KafkaRegistry registry, Set<KafkaRegistry.Broker> peers, Set<String> stoppedNodeIds) {
-    Map<Integer, AbsentNodes.PeerDisk> peerDisks = new HashMap<>();
-    for (KafkaRegistry.Broker peer : peers) {
-      byte[] response =
-          Futures.await(
-              rpcClient.call(peer.rpcAddress(), GET_DISK_STATE, new byte[0], CALL_TIMEOUT));
-      peerDisks.put(
-          registry.findBrokerId(peer.nodeId()), Json.decode(response, AbsentNodes.PeerDisk.class));
-    }
     int localId = registry.findBrokerId(nodeId);
     Set<Integer> stoppedIds =
         stoppedNodeIds.stream().map(registry::findBrokerId).collect(Collectors.toSet());
+    Map<Integer, KafkaRegistry.Broker> peersById = new HashMap<>();
+    peers.forEach(peer -> peersById.put(registry.findBrokerId(peer.nodeId()), peer));
+    // A node that registered after this start began has no id in registry.
+    peersById.remove(0);
     Set<Integer> absentIds =
-        registry.brokers().stream()
-            .map(broker -> registry.findBrokerId(broker.nodeId()))
-            .filter(id -> id != localId && !stoppedIds.contains(id) && !peerDisks.containsKey(id))
+        IntStream.rangeClosed(1, registry.brokers().size())
+            .filter(id -> id != localId && !stoppedIds.contains(id) && !peersById.containsKey(id))
+            .boxed()
             .collect(Collectors.toSet());
+    Map<Integer, AbsentNodes.PeerDisk> peerDisks =
+        absentIds.isEmpty()
+            ? Map.of()
+            : Map.copyOf(Maps.transformValues(peersById, this::fetchDiskState));
     return new AbsentNodes(
-        localId, registry.controllerCount(), excludedId, stoppedIds, absentIds, peerDisks);
+        localId, registry.controllerCount(), excludedIds, stoppedIds, absentIds, peerDisks);
+  }
+
+  private AbsentNodes.PeerDisk fetchDiskState(KafkaRegistry.Broker peer) {
+    return Json.decode(
+        Futures.await(rpcClient.call(peer.rpcAddress(), GET_DISK_STATE, new byte[0], CALL_TIMEOUT)),
+        AbsentNodes.PeerDisk.class);
   }
 
   /** Returns whether no local log needs the records of {@code absentNodes}. */

@@ -251,6 +251,8 @@ public final class KafkaService implements AutoCloseable {
       try {
         if (firstStart.isDone()) {
           Thread.sleep(checkInterval);
+          // The last run may have failed because the directory was deleted.
+          Files.createDirectories(context.dataDirectory());
           health.waitForDiskProgress();
           health.waitForFreeFiles(freeSpace);
           health.waitUntilReachable(
@@ -381,7 +383,7 @@ public final class KafkaService implements AutoCloseable {
       return verification.completeDisk(
           registry,
           isBehind ? Set.of() : stoppedPeers.listNodeIds(registry),
-          isBehind || !isRecorded ? Optional.empty() : exclusion.findExcludedNodeId(),
+          isBehind || !isRecorded ? List.of() : exclusion.listExcludedNodeIds(),
           acceptsDataLoss);
     }
     if (logDirectory.hasCrashed()) {
@@ -473,8 +475,9 @@ public final class KafkaService implements AutoCloseable {
       current.stopRequest().countDown();
       return;
     }
-    if (current.kafka().findBrokerMetadata().orElse(null) instanceof KafkaMetadata metadata) {
-      exclusion.checkPeers(current.registry(), peers.getStatuses(), metadata);
+    if (current.kafka().findBrokerMetadata().orElse(null) instanceof KafkaMetadata metadata
+        && registryProperty.read().value() instanceof KafkaRegistry registry) {
+      exclusion.checkPeers(registry, peers.getStatuses(), metadata);
     }
     if (generation.advance()) {
       exclusion.confirmGeneration();

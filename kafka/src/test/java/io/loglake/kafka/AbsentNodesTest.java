@@ -1,6 +1,5 @@
 package io.loglake.kafka;
 
-import static io.loglake.kafka.AbsentNodes.NO_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.kafka.AbsentNodes.PeerDisk;
@@ -11,53 +10,75 @@ import org.junit.jupiter.api.Test;
 
 /** Node 1 verifies its disk, and nodes 1 to 3 are the controllers. */
 class AbsentNodesTest {
-  private static final PeerDisk VERIFIED = new PeerDisk(true, NO_ID);
-  private static final PeerDisk UNVERIFIED = new PeerDisk(false, NO_ID);
-  private static final PeerDisk EXCLUDING = new PeerDisk(false, 3);
+  private static final PeerDisk VERIFIED = new PeerDisk(true, Set.of());
+  private static final PeerDisk UNVERIFIED = new PeerDisk(false, Set.of());
+  private static final PeerDisk EXCLUDING = new PeerDisk(false, Set.of(3, 5));
 
   @Test
   void trustsUnverifiedPeersOnlyIfNoNodeIsAbsent() {
     var peers = Map.of(2, UNVERIFIED, 3, UNVERIFIED);
 
-    assertThat(createNodes(NO_ID, Set.of(), peers).isMetadataComplete()).isTrue();
-    assertThat(createNodes(NO_ID, Set.of(4), peers).isMetadataComplete()).isFalse();
+    assertThat(createNodes(Set.of(), Set.of(), peers).isMetadataComplete()).isTrue();
+    assertThat(createNodes(Set.of(), Set.of(4), peers).isMetadataComplete()).isFalse();
   }
 
   @Test
   void needsAVerifiedControllerInEachMajority() {
-    assertThat(createNodes(NO_ID, Set.of(4), Map.of(2, VERIFIED, 3, VERIFIED)).isMetadataComplete())
+    assertThat(
+            createNodes(Set.of(), Set.of(4), Map.of(2, VERIFIED, 3, VERIFIED)).isMetadataComplete())
         .isTrue();
     assertThat(
-            createNodes(NO_ID, Set.of(4), Map.of(2, VERIFIED, 3, UNVERIFIED, 5, VERIFIED))
+            createNodes(Set.of(), Set.of(4), Map.of(2, VERIFIED, 3, UNVERIFIED, 5, VERIFIED))
                 .isMetadataComplete())
         .isFalse();
   }
 
   @Test
   void needsOneVerifiedControllerBesideAnExcludedOrStoppedOne() {
-    assertThat(createNodes(3, Set.of(3, 4), Map.of(2, VERIFIED)).isMetadataComplete()).isTrue();
+    assertThat(createNodes(Set.of(3), Set.of(3, 4), Map.of(2, VERIFIED)).isMetadataComplete())
+        .isTrue();
     assertThat(
-            new AbsentNodes(1, 3, NO_ID, Set.of(3), Set.of(4), Map.of(2, VERIFIED))
+            new AbsentNodes(1, 3, Set.of(), Set.of(3), Set.of(4), Map.of(2, VERIFIED))
                 .isMetadataComplete())
         .isTrue();
-    assertThat(createNodes(3, Set.of(2), Map.of(3, VERIFIED)).isMetadataComplete()).isFalse();
+    assertThat(createNodes(Set.of(3), Set.of(2), Map.of(3, VERIFIED)).isMetadataComplete())
+        .isFalse();
   }
 
   @Test
   void skipsAControllerThatAllOtherNodesHaveExcluded() {
-    AbsentNodes nodes = createNodes(3, Set.of(3), Map.of(2, EXCLUDING));
+    AbsentNodes nodes = createNodes(Set.of(3), Set.of(3), Map.of(2, EXCLUDING));
 
     assertThat(nodes.isMetadataComplete()).isTrue();
     assertThat(nodes.isPartitionComplete(List.of(1, 2, 3), List.of(1, 2))).isTrue();
-    assertThat(createNodes(3, Set.of(3), Map.of(2, UNVERIFIED)).isMetadataComplete()).isFalse();
-    assertThat(createNodes(3, Set.of(3), Map.of(2, EXCLUDING, 4, UNVERIFIED)).isMetadataComplete())
+    assertThat(createNodes(Set.of(3), Set.of(3), Map.of(2, UNVERIFIED)).isMetadataComplete())
         .isFalse();
+    assertThat(
+            createNodes(Set.of(3), Set.of(3), Map.of(2, EXCLUDING, 4, UNVERIFIED))
+                .isMetadataComplete())
+        .isFalse();
+  }
+
+  @Test
+  void skipsABrokerThatAllUnverifiedNodesHaveExcludedUnlessItIsInSync() {
+    AbsentNodes nodes =
+        createNodes(Set.of(5), Set.of(5), Map.of(2, VERIFIED, 3, EXCLUDING, 4, EXCLUDING));
+
+    assertThat(nodes.isMetadataComplete()).isTrue();
+    assertThat(nodes.isPartitionComplete(List.of(1, 4, 5), List.of(1, 4))).isTrue();
+    assertThat(nodes.isPartitionComplete(List.of(1, 4, 5), List.of(1, 4, 5))).isFalse();
+    assertThat(nodes.isPartitionComplete(List.of(1, 4, 5), List.of())).isFalse();
+  }
+
+  @Test
+  void waitsForOneOfTwoExcludedControllers() {
+    assertThat(createNodes(Set.of(2, 3), Set.of(2, 3), Map.of()).isMetadataComplete()).isFalse();
   }
 
   @Test
   void needsAVerifiedInSyncPeerForAPartitionOfAnAbsentNode() {
     AbsentNodes nodes =
-        createNodes(NO_ID, Set.of(4), Map.of(2, VERIFIED, 3, VERIFIED, 5, UNVERIFIED));
+        createNodes(Set.of(), Set.of(4), Map.of(2, VERIFIED, 3, VERIFIED, 5, UNVERIFIED));
 
     assertThat(nodes.isPartitionComplete(List.of(1, 2, 4), List.of(1, 2, 4))).isTrue();
     assertThat(nodes.isPartitionComplete(List.of(1, 2, 5), List.of(1, 5))).isTrue();
@@ -69,7 +90,7 @@ class AbsentNodesTest {
   }
 
   private static AbsentNodes createNodes(
-      int excludedId, Set<Integer> absentIds, Map<Integer, PeerDisk> peerDisks) {
-    return new AbsentNodes(1, 3, excludedId, Set.of(), absentIds, peerDisks);
+      Set<Integer> excludedIds, Set<Integer> absentIds, Map<Integer, PeerDisk> peerDisks) {
+    return new AbsentNodes(1, 3, excludedIds, Set.of(), absentIds, peerDisks);
   }
 }

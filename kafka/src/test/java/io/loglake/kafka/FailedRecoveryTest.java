@@ -104,6 +104,19 @@ class FailedRecoveryTest {
     }
   }
 
+  @Test
+  void startsAgainAfterItsDirectoryWasRemoved() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.startControllers();
+      KafkaService service = cluster.getNode(1).service();
+
+      Files.move(cluster.getDataDirectory(1), directory.resolve("removed"));
+
+      waitUntil("the end of the run", () -> !service.isReady());
+      cluster.waitUntilReady();
+    }
+  }
+
   /** Each start advances the disk generation. */
   private static void waitForStarts(KafkaTestCluster cluster, int startCount) {
     long expectedValue = DiskGeneration.readCatalogValue(cluster.catalog, "kafka-1") + startCount;

@@ -66,9 +66,7 @@ class PowerFailureTest {
     }
   }
 
-  /** The same disks result from a rollback of the other three after node 4 had returned. */
   @Test
-  @ExpectedFailure(value = "N440", message = "to be completed within")
   void startsWithoutABrokerThatCrashedBeforeThePowerFailure() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
       cluster.startControllers();
@@ -77,12 +75,18 @@ class PowerFailureTest {
       cluster.stopNodes(4);
       cluster.simulateCrash(4, true);
       cluster.produceRecords(0, 10, 100);
+      waitForEqualLogs(cluster, 1, 2);
+      for (int number = 1; number <= 3; number++) {
+        Path file = ControllerExclusionTest.getExclusionFile(cluster, number);
+        waitUntil("the exclusion", () -> Files.exists(file));
+      }
       cutPower(cluster, 3);
+      Files.write(cluster.getFirstSegment(1, 0), new byte[0]);
 
-      cluster.launchNodes(1, 2, 3);
+      cluster.startNodes(1, 2, 3);
 
-      assertThat(cluster.getNode(1).start()).succeedsWithin(Duration.ofSeconds(25));
-      cluster.waitForRecordCount(0, 10);
+      cluster.produceRecords(0, 1, 100);
+      cluster.waitForRecordCount(0, 11);
     }
   }
 

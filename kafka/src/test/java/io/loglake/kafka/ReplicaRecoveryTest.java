@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
-import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
-import io.loglake.core.LogLakeException;
 import io.loglake.kafka.log.SegmentFiles;
 import io.loglake.testing.ExpectedFailure;
 import java.io.File;
@@ -254,97 +252,6 @@ class ReplicaRecoveryTest {
     }
   }
 
-  @Test
-  void startsARebootedNodeWhileAnExcludedControllerStaysDown() throws IOException {
-    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
-      cluster.startControllers();
-      cluster.createTopic(List.of(List.of(2, 1, 3)));
-      cluster.stopNodes(3);
-      cluster.simulateCrash(3, false);
-      cluster.produceRecords(0, 10, 100);
-      waitUntil("the exclusion", () -> Files.exists(getExclusionFile(cluster, 2)));
-      cluster.stopNodes(2);
-      cluster.simulateCrash(2, true);
-      Files.write(cluster.getFirstSegment(2, 0), new byte[0]);
-
-      cluster.startNodes(2);
-
-      cluster.produceRecords(0, 1, 100);
-      cluster.waitForRecordCount(0, 11);
-      cluster.startNodes(3);
-      cluster.waitForInSyncReplicas(1, 2, 3);
-    }
-  }
-
-  @Test
-  void startsTwoRebootedNodesThatHadBothExcludedTheThird() throws IOException {
-    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
-      cluster.startControllers();
-      cluster.createTopic(List.of(List.of(2, 1, 3)));
-      cluster.stopNodes(3);
-      cluster.simulateCrash(3, false);
-      cluster.produceRecords(0, 10, 100);
-      waitUntil("the exclusion", () -> Files.exists(getExclusionFile(cluster, 1)));
-      waitUntil("the exclusion", () -> Files.exists(getExclusionFile(cluster, 2)));
-      cluster.stopNodes(1, 2);
-      cluster.simulateCrash(1, true);
-      cluster.simulateCrash(2, true);
-      Files.write(cluster.getFirstSegment(2, 0), new byte[0]);
-
-      cluster.startNodes(1, 2);
-
-      cluster.produceRecords(0, 1, 100);
-      cluster.waitForRecordCount(0, 11);
-    }
-  }
-
-  @Test
-  void replicatesNoRecordsToABlockedPeer() throws IOException {
-    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
-      cluster.startControllers();
-      cluster.createTopic(List.of(List.of(1, 2, 3)));
-      cluster.produceRecords(0, 1, 100);
-      var filter = cluster.getNode(1).service().findKafka().orElseThrow().getPeerFilter();
-
-      filter.blockPeer(3);
-      cluster.produceRecords(0, 1, 100_000);
-
-      assertThat(Files.size(cluster.getFirstSegment(3, 0))).isLessThan(100_000);
-      filter.unblockPeer();
-      waitUntil("the record", () -> Files.size(cluster.getFirstSegment(3, 0)) > 100_000);
-    }
-  }
-
-  @Test
-  void commitsNoMetadataWithAnExcludedControllerUntilTheCatalogKnows() throws Exception {
-    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
-      // Node 1 would restart Kafka after 30 checks without metadata, which ends the exclusion.
-      cluster.checkInterval = Duration.ofSeconds(4);
-      cluster.startControllers();
-      cluster.stopNodes(3);
-      waitUntil("the exclusion", () -> Files.exists(getExclusionFile(cluster, 1)));
-      // Only the periodic updates of running nodes fail, so node 3 can start.
-      cluster.catalogCallHook =
-          () -> {
-            if (Thread.currentThread().getName().startsWith("kafka-maintenance")
-                && StackWalker.getInstance()
-                    .walk(
-                        calls -> calls.anyMatch(call -> call.getMethodName().equals("advance")))) {
-              throw new LogLakeException(ErrorCode.UNAVAILABLE, "Injected outage");
-            }
-          };
-      cluster.stopNodes(2);
-
-      var start = cluster.launchNode(3, Map.of()).start();
-
-      waitUntil("the deleted record", () -> Files.notExists(getExclusionFile(cluster, 1)));
-      assertThatThrownBy(() -> start.get(12, TimeUnit.SECONDS))
-          .isInstanceOf(TimeoutException.class);
-      cluster.catalogCallHook = () -> {};
-      cluster.waitUntilReady();
-    }
-  }
-
   /** Node 2 crashes before it has excluded node 3. */
   @Test
   @ExpectedFailure(value = "B7", message = "to be completed within")
@@ -357,7 +264,7 @@ class ReplicaRecoveryTest {
       cluster.produceRecords(0, 10, 100);
       cluster.stopNodes(2);
       cluster.simulateCrash(2, true);
-      Files.deleteIfExists(getExclusionFile(cluster, 2));
+      Files.deleteIfExists(ControllerExclusionTest.getExclusionFile(cluster, 2));
 
       assertThat(cluster.launchNode(2, Map.of()).start()).succeedsWithin(Duration.ofSeconds(20));
 
@@ -427,10 +334,6 @@ class ReplicaRecoveryTest {
       cluster.launchNode(1, Map.of("kafka.accept_data_loss", "true:second"));
       cluster.waitUntilReady();
     }
-  }
-
-  private static Path getExclusionFile(KafkaTestCluster cluster, int number) {
-    return cluster.getDataDirectory(number).resolve(ControllerExclusion.FILE_NAME);
   }
 
   private static void assertNode2WaitsForNode1(KafkaTestCluster cluster) throws IOException {

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
@@ -118,15 +120,19 @@ final class LeaderEpochRepair {
 
     /** Returns the entries that the batches imply. */
     List<EpochEntry> scanLog(Path directory) throws IOException {
-      for (Path segment : SegmentFiles.listSegments(directory)) {
-        nextOffset = SegmentFiles.getBaseOffset(segment);
+      NavigableMap<Long, Path> segments = SegmentFiles.indexSegments(directory);
+      for (Map.Entry<Long, Path> segment : segments.entrySet()) {
+        nextOffset = segment.getKey();
+        int finalEpoch = findAgreedEpoch(segments.higherEntry(nextOffset));
+        // Epochs only rise, so nothing after the first agreed batch of finalEpoch can differ.
         var _ =
             SegmentFiles.findBatchEnd(
-                segment,
+                segment.getValue(),
                 0,
                 end -> {
                   visitBatch(end);
-                  return false;
+                  return end.leaderEpoch() == finalEpoch
+                      && SegmentFiles.findEpoch(stored, nextOffset - 1) == finalEpoch;
                 });
       }
       return scanned;
@@ -134,6 +140,16 @@ final class LeaderEpochRepair {
 
     boolean refutesCheckpoint() {
       return contradictionCount >= 2 && !hasCorruptHeader;
+    }
+
+    /** Returns the epoch of the first batch if the checkpoint has it too, and otherwise -1. */
+    private int findAgreedEpoch(Map.@Nullable Entry<Long, Path> segment) throws IOException {
+      return segment == null
+          ? -1
+          : SegmentFiles.findBatchEnd(segment.getValue(), 0, _ -> true)
+              .map(SegmentFiles.BatchEnd::leaderEpoch)
+              .filter(epoch -> epoch == SegmentFiles.findEpoch(stored, segment.getKey()))
+              .orElse(-1);
     }
 
     private void visitBatch(SegmentFiles.BatchEnd end) {

@@ -17,13 +17,13 @@ import org.apache.kafka.raft.RaftResponse;
 import org.apache.kafka.raft.RaftUtil;
 
 /**
- * Keeps one peer's fetches, votes and responses from this node's Raft client, so that the two
- * commit no metadata and elect no leader together. {@link ValidatingReplicaManager} refuses its
- * fetches of partitions too.
+ * Keeps a blocked peer's fetches, votes and responses from this node's Raft client, so that the two
+ * commit no metadata and elect no leader together. {@link ValidatingReplicaManager} and {@link
+ * WitnessFetcherManager} replicate no partition with such a peer either.
  */
 public final class RaftPeerFilter {
   private final Set<Integer> senderIds = new HashSet<>();
-  private Set<Integer> blockedIds = Set.of();
+  private final Set<Integer> blockedIds = new HashSet<>();
   private boolean isBlockInEffect;
 
   /** Must be called before the thread of {@code client} starts. */
@@ -58,12 +58,16 @@ public final class RaftPeerFilter {
   }
 
   public synchronized void blockPeer(int brokerId) {
-    blockedIds = Set.of(brokerId);
+    blockedIds.add(brokerId);
     isBlockInEffect = false;
   }
 
-  public synchronized void unblockPeer() {
-    blockedIds = Set.of();
+  public synchronized void unblockPeer(int brokerId) {
+    blockedIds.remove(brokerId);
+  }
+
+  synchronized boolean isBlocked(int brokerId) {
+    return blockedIds.contains(brokerId);
   }
 
   /** Returns whether Raft has processed every message that it took before {@link #blockPeer}. */

@@ -90,6 +90,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
       LogValidator logValidator) {
     // The superclass constructor calls createReplicaFetcherManager.
     this.witness = witness;
+    this.peerFilter = peerFilter;
     super(
         broker.config(),
         broker.metrics(),
@@ -113,14 +114,13 @@ public final class ValidatingReplicaManager extends ReplicaManager {
         original.directoryEventHandler(),
         original.defaultActionQueue());
     this.broker = broker;
-    this.peerFilter = peerFilter;
     this.logValidator = logValidator;
   }
 
   @Override
   public ReplicaFetcherManager createReplicaFetcherManager(
       Metrics metrics, Time time, ReplicationQuotaManager quota) {
-    return new WitnessFetcherManager(this, metrics, time, quota, witness);
+    return new WitnessFetcherManager(this, metrics, time, quota, witness, peerFilter);
   }
 
   /**

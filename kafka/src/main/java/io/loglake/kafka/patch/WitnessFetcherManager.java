@@ -1,6 +1,8 @@
 package io.loglake.kafka.patch;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.kafka.log.LogWitness;
+import java.time.Duration;
 import kafka.server.OffsetTruncationState;
 import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaFetcherThread;
@@ -16,15 +18,19 @@ import scala.Option;
 
 /** Records a follower's log ends in the {@link LogWitness} before its next fetch reports them. */
 final class WitnessFetcherManager extends ReplicaFetcherManager {
+  private static final Duration BLOCKED_RETRY_DELAY = Duration.ofMillis(100);
+
   private final ReplicationQuotaManager quota;
   private final LogWitness witness;
+  private final RaftPeerFilter peerFilter;
 
   WitnessFetcherManager(
       ReplicaManager replicas,
       Metrics metrics,
       Time time,
       ReplicationQuotaManager quota,
-      LogWitness witness) {
+      LogWitness witness,
+      RaftPeerFilter peerFilter) {
     super(
         replicas.config(),
         replicas,
@@ -35,6 +41,7 @@ final class WitnessFetcherManager extends ReplicaFetcherManager {
         replicas.brokerEpochSupplier());
     this.quota = quota;
     this.witness = witness;
+    this.peerFilter = peerFilter;
   }
 
   /** Takes over the connection of Kafka's own thread, which is never started. */
@@ -50,6 +57,15 @@ final class WitnessFetcherManager extends ReplicaFetcherManager {
         replicas,
         quota,
         original.logIdent()) {
+      @Override
+      public void doWork() {
+        if (peerFilter.isBlocked(source.id())) {
+          Uninterruptibles.sleepUninterruptibly(BLOCKED_RETRY_DELAY);
+        } else {
+          super.doWork();
+        }
+      }
+
       @Override
       public Option<LogAppendInfo> processPartitionData(
           TopicPartition partition,

@@ -15,7 +15,9 @@ import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The intact log has four batches of two records, with the epochs 1, 1, 3 and 5. */
+/**
+ * The intact log has four batches of two records, with the epochs 1, 1, 3 and 5, in two segments.
+ */
 class LeaderEpochRepairTest {
   private static final List<EpochEntry> ENTRIES =
       List.of(new EpochEntry(1, 0), new EpochEntry(3, 4), new EpochEntry(5, 6));
@@ -50,6 +52,14 @@ class LeaderEpochRepairTest {
   }
 
   @Test
+  void findsAnEpochThatSpansSegments() throws IOException {
+    writeLog(1, 1, 1, 3, 3, 3, 3, 3);
+
+    assertThat(repairEntries(List.of(new EpochEntry(1, 0), new EpochEntry(3, 16))))
+        .containsExactly(new EpochEntry(1, 0), new EpochEntry(3, 6));
+  }
+
+  @Test
   void keepsTheCheckpointIfOneBatchHeaderIsCorrupt() throws IOException {
     writeLog(1, 1, 3, 7);
 
@@ -80,14 +90,13 @@ class LeaderEpochRepairTest {
   }
 
   private void writeLog(int... epochs) throws IOException {
-    Path segment =
-        Files.createDirectory(directory.resolve("events-0")).resolve("%020d.log".formatted(0));
+    Path logPath = Files.createDirectory(directory.resolve("events-0"));
     var record = new SimpleRecord(new byte[1]);
     for (int index = 0; index < epochs.length; index++) {
       MemoryRecords batch =
           MemoryRecords.withRecords(2L * index, Compression.NONE, epochs[index], record, record);
       Files.write(
-          segment,
+          logPath.resolve("%020d.log".formatted(index / 2 * 4)),
           Utils.toArray(batch.buffer()),
           StandardOpenOption.CREATE,
           StandardOpenOption.APPEND);
