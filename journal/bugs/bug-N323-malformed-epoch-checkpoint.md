@@ -12,4 +12,11 @@
 
 **Cost.** A start reads each epoch checkpoint once more.
 
-**Remainder.** A flip from one digit to another in an epoch checkpoint is not detected. The tester lost nothing by it in two runs, but in one the node did not become a leader again. `CheckpointRepairTest.repairsAChangedDigitOfAnEpochCheckpoint` is expected to fail.
+**A changed digit** left the file well-formed, and in one of the tester's runs the node did not become a leader again. The batch headers alone cannot decide, because their epochs have no checksum either and are repaired from this file.
+The node now copies its epochs from memory to `leader-epochs.v1` every 2 s. If the two files differ at a start, `LeaderEpochRepair` reads the headers, and rebuilds the checkpoint if two batches, or one batch and the copy, contradict it.
+
+Tests: `CheckpointRepairTest.repairsAChangedDigitOfAnEpochCheckpoint`, and `LeaderEpochRepairTest`, which tries every digit. On three nodes under Java and librdkafka producers, one node's 13 checkpoints were changed. It rebuilt all, and was in sync after 13 s.
+
+Cost: one more fsync after a trim or a leader change, at most every 2 s. A start reads the headers of the metadata log's last segment once more.
+
+Limit: the metadata log has no copy, nor has an entry of the last 2 s before a crash. A change there that affects a single batch looks the same as a flip in that batch's header, and the checkpoint wins.

@@ -5,9 +5,11 @@
 **How it showed.** A topic of 1,000 partitions on one node was created again under 120 live Java producers. About 5,000 of 120,000 records were
 acknowledged, and the others failed after 120 s. Before that fix all took under 16 s. 18,000 pairs of producer and partition pass.
 
-**Cause.** `UnknownProducers` remembers 20,000 refusals, so each is evicted before its retry arrives.
+**Cause.** `UnknownProducers` remembered 20,000 refusals, so each was evicted before its retry arrived.
 
-**Fix.** None yet. N326's fix stays, because it prevents a silent loss, and this failure is reported to the producer. Admitting a batch while the map
-is full would bring that loss back. Keeping the old entries until they are used or expire, and evicting none, would let the producers pass in turns.
+**Fix.** A refusal stays until its retry arrives or ten minutes pass, and the map has no size limit. An expired producer is refused once more, so no batch is admitted without a refusal.
+A limit without eviction would pass the producers in turns, but protects nothing: Kafka keeps a larger entry for each admitted pair, for a day and without a limit.
 
-**Test.** `UnknownProducersTest`, expected to fail.
+**Cost.** Heap for each waiting pair, about 200 bytes by estimate.
+
+**Test.** `UnknownProducersTest`. On three nodes, a topic of 600 partitions was created again under 200 Java and 4 librdkafka producers. All 122,400 records were acknowledged within 80 s on an overloaded machine, and each was stored once.
