@@ -117,6 +117,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [What the merge of 451359f costs in speed](design/cost-of-the-merge.md)
 - [Benchmarks of earlier commits](design/earlier-benchmarks.md)
 - [The peak at full size](design/full-size-peak.md)
+- [Where the time of the peak goes](design/where-the-time-goes.md)
 - [Ingest, history and peak against e72d234](design/comparison-with-e72d234.md)
 - [Design of the history benchmark and the analysis class](design/history-benchmark.md)
 - [History check with crashes of all Kafka nodes](design/history-check-kafka-crashes.md)
