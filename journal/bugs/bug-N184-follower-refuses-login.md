@@ -27,3 +27,4 @@ went to that broker. Now only the broker's partitions fail while another leader 
 and keeps its rows, as it does when a refusal ends the client. An administrative call is repeated after a refusal.
 Tests: `BatchFetcherTest.continuesToFetchWhileAnotherPartitionsLeaderRefusesTheLogin`, `SourceTopicsTest.findsATopicAlthoughTheFirstBrokerRefusesTheLogin`.
 Cost: a statement with a wrong Kafka password fails after 3 s instead of at once.
+With three brokers, of which one refused the login for 100 s, the partitions of the others were at most 11 s stale; before, one had no commit in that time.
