@@ -24,6 +24,7 @@
 `startsWithoutABrokerThatCrashedBeforeThePowerFailure`, `startsWithoutAnAbsentBrokerIfTheOtherControllersKeptTheirWitnesses`, `ControllerExclusionTest` and `AbsentNodesTest` cover the starts that remain.
 With separate processes under Java and librdkafka producers, three of four nodes waited after two were rolled back, and served 31 s after a power failure that followed the fourth's crash by 25 s.
 An excluded node received nothing during a catalog outage. Each of 25,334 records was stored once.
+Without the fix, the three nodes started after that rollback, and librdkafka failed with `OUT_OF_ORDER_SEQUENCE_NUMBER`, because the leader lacked its acknowledged batches.
 
 **Cost.** After a power failure, Kafka waits for a node that failed with the others, or within about 12 s before them, as 53112ab3 did. No safe rule can start there, because the present disks look the same as in the test of the loss.
 Any node that was paused or cut off for 8 s, not only a controller, rejoins up to 4 s later, and not during a catalog outage.
