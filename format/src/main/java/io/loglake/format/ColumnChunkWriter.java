@@ -1,5 +1,6 @@
 package io.loglake.format;
 
+import com.google.common.base.Suppliers;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
@@ -121,7 +122,7 @@ final class ColumnChunkWriter {
                 IndexSegment.createPageTag(getPageHeader(page), rowCount),
                 rowCount,
                 List.of(new RowRange(0, rowCount)))),
-        dictionaryPageCount == 0 ? null : dictionary.getEntries());
+        dictionaryPageCount == 0 ? null : Suppliers.ofInstance(dictionary.getEntries()));
   }
 
   int getPageBytes(int page) {

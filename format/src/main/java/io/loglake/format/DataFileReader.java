@@ -24,16 +24,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one data file. Opening reads only the footer; index segments and dictionaries are read on
- * first use and kept, so callers should cache readers. Thread-safe, and no method blocks. Futures
- * may complete on an I/O thread; {@link FetchedRows} decodes on the thread that calls it.
+ * first use and kept, the latter optionally in a {@link DictionaryCache}, so callers should cache
+ * readers. Thread-safe, and no method blocks. Futures may complete on an I/O thread; {@link
+ * FetchedRows} decodes on the thread that calls it.
  */
 public final class DataFileReader {
   private static final int MAX_PAGE_HEADER_BYTES = 64;
@@ -44,11 +47,20 @@ public final class DataFileReader {
   private final FileDecoder decoder;
   private final RangeCache<IndexSegment> segments;
   private final RangeCache<BytesVector> dictionaries;
+
+  /** Replaces {@link #dictionaries} unless it is null. */
+  private final @Nullable DictionaryCache dictionaryCache;
+
   private final Map<EmbeddedFile, CompletableFuture<DataFileReader>> embeddedReaders =
       new ConcurrentHashMap<>();
   private final AtomicLong sizeBytes = new AtomicLong();
 
-  private DataFileReader(ObjectStore store, DataFile file, FileDirectory directory) {
+  private DataFileReader(
+      ObjectStore store,
+      DataFile file,
+      FileDirectory directory,
+      @Nullable DictionaryCache dictionaryCache) {
+    this.dictionaryCache = dictionaryCache;
     this.store = store;
     this.file = file;
     this.directory = directory;
@@ -60,6 +72,15 @@ public final class DataFileReader {
 
   public static CompletableFuture<DataFileReader> open(
       ObjectStore store, DataFile file, ReadPriority priority) {
+    return open(store, file, priority, null);
+  }
+
+  /** Opens a reader that keeps its dictionaries in {@code dictionaryCache}, unless that is null. */
+  public static CompletableFuture<DataFileReader> open(
+      ObjectStore store,
+      DataFile file,
+      ReadPriority priority,
+      @Nullable DictionaryCache dictionaryCache) {
     return store
         .readRanges(file.path(), List.of(locateTail(file)), priority)
         .thenApply(
@@ -69,7 +90,8 @@ public final class DataFileReader {
                     file,
                     PageCodec.decode(
                         file.path(),
-                        codec -> FileDirectory.read(file.path(), parts.getFirst(), codec))));
+                        codec -> FileDirectory.read(file.path(), parts.getFirst(), codec)),
+                    dictionaryCache));
   }
 
   FileDirectory getDirectory() {
@@ -144,6 +166,30 @@ public final class DataFileReader {
   }
 
   /**
+   * Returns the bytes that {@link #fetchRows} would read: the pages, and the dictionaries that are
+   * not in the {@link DictionaryCache}.
+   */
+  public CompletableFuture<FetchSize> measureFetch(
+      List<Column> columns, List<RowRange> rows, ReadPriority priority) {
+    if (rows.isEmpty()) {
+      return CompletableFuture.completedFuture(FetchSize.ZERO);
+    }
+    List<Integer> chunkIds = listChunkIds(columns);
+    return selectPages(rows, priority)
+        .thenApply(
+            selection ->
+                new FetchSize(
+                    selection.measurePages(chunkIds).sizeBytes(),
+                    selectDictionaryIds(chunkIds, selection).stream()
+                        .map(directory.chunks()::get)
+                        .filter(
+                            chunk ->
+                                dictionaryCache == null || !dictionaryCache.containsPage(chunk))
+                        .mapToLong(FileDirectory.Chunk::dictionaryBytes)
+                        .sum()));
+  }
+
+  /**
    * Returns the heap of the compressed pages of each of {@code rows}, which are ascending, disjoint
    * and not empty.
    */
@@ -208,7 +254,7 @@ public final class DataFileReader {
         embedded,
         (_, reader) ->
             reader == null || reader.isCompletedExceptionally()
-                ? embedded.openReader(store, file.path(), priority)
+                ? embedded.openReader(store, file.path(), priority, dictionaryCache)
                 : reader);
   }
 
@@ -379,17 +425,9 @@ public final class DataFileReader {
             selection -> {
               List<ByteRange> ranges =
                   chunkIds.stream().flatMap(id -> selection.getByteRanges(id).stream()).toList();
-              List<Integer> dictionaryIds =
-                  chunkIds.stream()
-                      .filter(
-                          id ->
-                              selection.startsBefore(
-                                  directory.chunks().get(id).dictionaryPageCount()))
-                      .toList();
               return readRanges(ranges, priority)
                   .thenCombine(
-                      dictionaries.loadAll(
-                          dictionaryIds, locations -> readRanges(locations, priority)),
+                      loadDictionaries(selectDictionaryIds(chunkIds, selection), priority),
                       (parts, loadedDictionaries) -> {
                         Map<Integer, FetchedChunk> chunksByFieldId = new HashMap<>();
                         int partCount = chunkIds.isEmpty() ? 0 : parts.size() / chunkIds.size();
@@ -403,7 +441,7 @@ public final class DataFileReader {
                                   selection.locatePages(
                                       id,
                                       parts.subList(index * partCount, (index + 1) * partCount)),
-                                  loadedDictionaries.get(id)));
+                                  loadedDictionaries.apply(id)));
                         }
                         return new FetchedRows(
                             decoder,
@@ -445,8 +483,36 @@ public final class DataFileReader {
   }
 
   private ByteRange locateDictionary(int chunkId) {
-    FileDirectory.Chunk chunk = directory.chunks().get(chunkId);
+    return locateChunkDictionary(directory.chunks().get(chunkId));
+  }
+
+  private static ByteRange locateChunkDictionary(FileDirectory.Chunk chunk) {
     return new ByteRange(chunk.offset(), chunk.dictionaryBytes());
+  }
+
+  private List<Integer> selectDictionaryIds(List<Integer> chunkIds, PageSelection selection) {
+    return chunkIds.stream()
+        .filter(id -> selection.startsBefore(directory.chunks().get(id).dictionaryPageCount()))
+        .toList();
+  }
+
+  /** The function returns the entries by chunk id, or null for a chunk not in {@code chunkIds}. */
+  private CompletableFuture<IntFunction<@Nullable Supplier<BytesVector>>> loadDictionaries(
+      List<Integer> chunkIds, ReadPriority priority) {
+    if (dictionaryCache == null || chunkIds.isEmpty()) {
+      return dictionaries
+          .loadAll(chunkIds, locations -> readRanges(locations, priority))
+          .thenApply(
+              loaded -> id -> loaded.get(id) instanceof BytesVector entries ? () -> entries : null);
+    }
+    return dictionaryCache
+        .loadPages(
+            chunkIds.stream().map(directory.chunks()::get).toList(),
+            decoder,
+            chunks ->
+                readRanges(
+                    chunks.stream().map(DataFileReader::locateChunkDictionary).toList(), priority))
+        .thenApply(loaded -> id -> loaded.get(directory.chunks().get(id)));
   }
 
   private List<Integer> listChunkIds(List<Column> columns) {
@@ -491,23 +557,7 @@ public final class DataFileReader {
   }
 
   private BytesVector decodeDictionary(byte[] bytes) {
-    BytesVector dictionary =
-        decoder.decode(
-            codec -> {
-              PageCodec.Page page = codec.readPage(bytes, 0, bytes.length);
-              BytesVector entries =
-                  TextCodec.decode(
-                      Encoding.PLAIN,
-                      page.body(),
-                      page.header().getDictionary_page_header().getNum_values(),
-                      null,
-                      codec);
-              if (page.body().getPosition() != page.header().getUncompressed_page_size()) {
-                throw new IllegalStateException(
-                    "Dictionary size differs from its header: header=" + page.header());
-              }
-              return entries;
-            });
+    BytesVector dictionary = DictionaryPage.decodeEntries(decoder, bytes);
     sizeBytes.addAndGet(dictionary.getSizeBytes());
     return dictionary;
   }

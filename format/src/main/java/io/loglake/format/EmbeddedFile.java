@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The position of a data file that is stored inside another one as a secondary index. */
 record EmbeddedFile(long offset, int sizeBytes, int footerBytes, int rowCount) {
@@ -39,7 +40,10 @@ record EmbeddedFile(long offset, int sizeBytes, int footerBytes, int rowCount) {
   }
 
   CompletableFuture<DataFileReader> openReader(
-      ObjectStore store, String outerPath, ReadPriority priority) {
+      ObjectStore store,
+      String outerPath,
+      ReadPriority priority,
+      @Nullable DictionaryCache dictionaryCache) {
     ObjectStore shiftedStore =
         new ForwardingObjectStore(store) {
           @Override
@@ -65,6 +69,7 @@ record EmbeddedFile(long offset, int sizeBytes, int footerBytes, int rowCount) {
             TimeRange.ALL,
             0,
             Map.of()),
-        priority);
+        priority,
+        dictionaryCache);
   }
 }

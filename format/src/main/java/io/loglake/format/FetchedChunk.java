@@ -15,11 +15,13 @@ import io.loglake.format.encoding.RleHybrid;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /** The fetched pages of one leaf column, and their decoding. */
-record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVector dictionary) {
+record FetchedChunk(
+    int maxDefinitionLevel, List<Page> pages, @Nullable Supplier<BytesVector> dictionary) {
 
   /** A compressed page, of which {@code rows} are selected. */
   record Page(byte[] bytes, int offset, int length, int tag, int rowCount, List<RowRange> rows) {
@@ -177,7 +179,7 @@ record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVec
       RleHybrid.decode(body, body.readByte(), dense, 0, valueCount);
       position = spreadCodes(page, presence, dense, codes, position);
     }
-    return new DictionaryVector(codes, Objects.requireNonNull(dictionary), rowCount);
+    return new DictionaryVector(codes, Objects.requireNonNull(dictionary).get(), rowCount);
   }
 
   /** Returns {@code unused} if it has at least {@code length} elements, or else a new array. */
@@ -218,10 +220,10 @@ record FetchedChunk(int maxDefinitionLevel, List<Page> pages, @Nullable BytesVec
       int[] codes =
           reuseInts(unused instanceof DictionaryVector text ? text.codes() : null, valueCount);
       RleHybrid.decode(body, body.readByte(), codes, 0, valueCount);
-      return new DictionaryVector(codes, Objects.requireNonNull(dictionary), valueCount);
+      return new DictionaryVector(codes, Objects.requireNonNull(dictionary).get(), valueCount);
     }
     return valueCount == 0 && dictionary != null
-        ? new DictionaryVector(new int[0], dictionary, 0)
+        ? new DictionaryVector(new int[0], dictionary.get(), 0)
         : TextCodec.decode(page.getEncoding(), body, valueCount, unused, codec);
   }
 

@@ -64,6 +64,14 @@ public final class FetchedRows {
     return fetchedBytes;
   }
 
+  /** Returns the heap of the dictionaries from a {@link DictionaryCache}, once they are decoded. */
+  public long getDictionaryBytes() {
+    return chunksByFieldId.values().stream()
+        .mapToLong(
+            chunk -> chunk.dictionary() instanceof DictionaryPage page ? page.getSizeBytes() : 0)
+        .sum();
+  }
+
   /** Returns {@code allColumns} of these rows; those that were not fetched are NULL. */
   public FetchedRows withColumns(List<Column> allColumns) {
     return new FetchedRows(

@@ -59,7 +59,7 @@ public final class MapPage {
     entries = matchMaxLevels(body, keyChunk);
     entryCount = entries.countValues(levelCount);
     if (page.getEncoding() == Encoding.RLE_DICTIONARY) {
-      keys = Objects.requireNonNull(keyChunk.dictionary());
+      keys = Objects.requireNonNull(keyChunk.dictionary()).get();
       encodedKeys =
           Arrays.copyOfRange(
               body.getArray(),

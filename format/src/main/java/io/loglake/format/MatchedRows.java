@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,21 +93,40 @@ public final class MatchedRows {
 
   /** Returns what {@link #fetchRows} reads for all rows. */
   public CompletableFuture<PageTotals> measurePages(List<Column> columns, ReadPriority priority) {
-    return measurePages(columns, rows, priority);
+    return sumOverFiles(DataFileReader::measurePages, PageTotals::plus, columns, rows, priority);
   }
 
-  /** Returns what {@link #fetchRows} reads for {@code subset}. */
-  public CompletableFuture<PageTotals> measurePages(
+  /** As {@link DataFileReader#measureFetch}, for a {@code subset} of {@link #getRows}. */
+  public CompletableFuture<FetchSize> measureFetch(
       List<Column> columns, List<RowRange> subset, ReadPriority priority) {
+    return sumOverFiles(DataFileReader::measureFetch, FetchSize::plus, columns, subset, priority);
+  }
+
+  private interface Measurement<T> {
+    CompletableFuture<T> measureRows(
+        DataFileReader reader, List<Column> columns, List<RowRange> rows, ReadPriority priority);
+  }
+
+  /** Adds up the measurements of the file and of its partition index. */
+  private <T> CompletableFuture<T> sumOverFiles(
+      Measurement<T> measurement,
+      BinaryOperator<T> adder,
+      List<Column> columns,
+      List<RowRange> subset,
+      ReadPriority priority) {
     List<Column> uncopied = selectColumns(columns, false);
-    CompletableFuture<PageTotals> originals =
-        reader.measurePages(uncopied, uncopied.isEmpty() ? List.of() : subset, priority);
+    CompletableFuture<T> originals =
+        measurement.measureRows(
+            reader, uncopied, uncopied.isEmpty() ? List.of() : subset, priority);
     return copy == null
         ? originals
         : originals.thenCombine(
-            copy.reader.measurePages(
-                selectColumns(columns, true), locateCopies(subset, copy.firstRow), priority),
-            PageTotals::plus);
+            measurement.measureRows(
+                copy.reader,
+                selectColumns(columns, true),
+                locateCopies(subset, copy.firstRow),
+                priority),
+            adder);
   }
 
   private List<Column> selectColumns(List<Column> columns, boolean isCopied) {

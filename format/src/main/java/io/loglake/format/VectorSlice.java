@@ -157,6 +157,33 @@ public record VectorSlice(ColumnVector vector, int start, int end) {
     };
   }
 
+  /**
+   * Returns the values of {@code vector} without any dictionary that is larger than their text. A
+   * few rows would otherwise retain the whole dictionary of their file.
+   */
+  public static ColumnVector trimDictionaries(ColumnVector vector) {
+    if (vector instanceof MapVector maps) {
+      return new MapVector(
+          maps.offsets(),
+          trimDictionaries(maps.keys()),
+          trimDictionaries(maps.values()),
+          maps.nulls(),
+          maps.size());
+    }
+    if (!(vector instanceof DictionaryVector encoded)
+        || encoded.dictionary().getSizeBytes() <= estimateFlatBytes(vector)) {
+      return vector;
+    }
+    int[] codes = Arrays.copyOf(encoded.codes(), encoded.size());
+    int[] usedCodes = Arrays.stream(codes).filter(code -> code >= 0).sorted().distinct().toArray();
+    Arrays.setAll(codes, row -> codes[row] < 0 ? -1 : Arrays.binarySearch(usedCodes, codes[row]));
+    BytesVector entries = encoded.dictionary().gather(usedCodes, usedCodes.length);
+    return new DictionaryVector(
+        codes,
+        new BytesVector(entries.bytes(), entries.offsets(), null, entries.size()),
+        codes.length);
+  }
+
   /** Returns the keys or the values of a slice of a map vector. */
   VectorSlice sliceEntries(Function<MapVector, ColumnVector> child) {
     MapVector maps = (MapVector) vector;

@@ -11,7 +11,6 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.plan.PlanNode;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -34,7 +33,6 @@ final class LookupHeapTest {
 
   /** The heap in use depends on the order of the reads and on evictions. */
   @Test
-  @ExpectedFailure(value = "N390", message = "OutOfMemoryError", isRace = true)
   void looksUpAKeyInManyFilesWithLargeDictionaries(@TempDir Path directory)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>();

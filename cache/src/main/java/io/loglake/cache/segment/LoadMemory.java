@@ -1,20 +1,29 @@
 package io.loglake.cache.segment;
 
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The heap that segment builds use for compressed pages and sort arrays. Large and small builds
  * have separate limits, so fresh rows never wait for a cold scan. The pages that queries read ahead
- * have a third. Thread-safe.
+ * have a third, and the files' dictionaries that builds fetch have two more. Thread-safe.
  */
 public final class LoadMemory {
   private static final int PERMIT_BYTES = 1024;
   private static final int SMALL_SHARE_DIVISOR = 4;
 
+  private static final int DICTIONARY_SHARE_DIVISOR = 8;
+
+  /** The number of load threads bounds the sum of smaller reads, so they never wait. */
+  private static final long MAX_UNRESERVED_DICTIONARY_BYTES = 2 << 20;
+
   private final Limit small;
   private final Limit large;
   private final Limit readAhead;
+  private final Limit smallDictionaries;
+  private final Limit largeDictionaries;
   private final AtomicLong reservedBytes = new AtomicLong();
 
   private record Limit(int permitCount, Semaphore permits) {
@@ -28,6 +37,8 @@ public final class LoadMemory {
     small = Limit.create(capacityBytes / SMALL_SHARE_DIVISOR);
     large = Limit.create(capacityBytes - capacityBytes / SMALL_SHARE_DIVISOR);
     readAhead = Limit.create(capacityBytes / SMALL_SHARE_DIVISOR);
+    smallDictionaries = Limit.create(capacityBytes / DICTIONARY_SHARE_DIVISOR);
+    largeDictionaries = Limit.create(capacityBytes / DICTIONARY_SHARE_DIVISOR);
   }
 
   /** Returns false, without waiting, if other reads hold the memory. */
@@ -48,7 +59,27 @@ public final class LoadMemory {
 
   /** Waits for {@code bytes} and runs {@code build}. A build above the limit runs alone. */
   void runReserved(boolean isSmall, long bytes, Runnable build) {
-    Limit limit = isSmall ? small : large;
+    runWithinLimit(isSmall ? small : large, bytes, build);
+  }
+
+  /**
+   * Waits for the {@code bytes} of compressed dictionaries and runs {@code step}, a part of a build
+   * that reserves nothing else. A step above the limit runs alone.
+   */
+  void runWithDictionaries(boolean isSmall, long bytes, Runnable step) {
+    if (bytes <= MAX_UNRESERVED_DICTIONARY_BYTES) {
+      step.run();
+    } else if (bytes <= getMaxBuildBytes()) {
+      runWithinLimit(isSmall ? smallDictionaries : largeDictionaries, bytes, step);
+    } else {
+      throw new LogLakeException(
+          ErrorCode.OUT_OF_MEMORY,
+          "The dictionaries of a segment's files exceed the load memory of a node: sizeBytes=%d, limitBytes=%d"
+              .formatted(bytes, getMaxBuildBytes()));
+    }
+  }
+
+  private void runWithinLimit(Limit limit, long bytes, Runnable build) {
     int permitCount = Math.clamp(bytes / PERMIT_BYTES, 1, limit.permitCount);
     limit.permits.acquireUninterruptibly(permitCount);
     reservedBytes.addAndGet(bytes);

@@ -45,6 +45,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,6 +57,9 @@ public final class SegmentBuilder {
 
   /** The codes of this many columns fit the heap that a build reserves. */
   private static final int MAX_CONCURRENT_COLUMNS = 5;
+
+  /** A build fetches its columns in groups whose uncached dictionaries have at most this size. */
+  private static final long MAX_GROUP_DICTIONARY_BYTES = 8 << 20;
 
   private final Segment segment;
   private final TableCache table;
@@ -119,7 +123,13 @@ public final class SegmentBuilder {
         && (hasRequired || requiredKey != Structure.KEYS)
         && tryAcquire(Structure.RUNS)
         && tryAcquire(Structure.SOURCE_ROWS)) {
-      loadInKnownOrder(missing, !hasRequired && requiredKey == Structure.TIMES, origin, priority);
+      boolean needsTimes = !hasRequired && requiredKey == Structure.TIMES;
+      loadInGroups(
+          missing,
+          List.of(),
+          origin.fileRows(),
+          priority,
+          group -> loadInKnownOrder(group, needsTimes, origin, priority));
       return;
     }
     Column clusterColumn =
@@ -144,12 +154,58 @@ public final class SegmentBuilder {
                   : List.of(clusterColumn)));
       uncountedKeys.removeAll(List.of(requiredKey, Structure.RUNS, Structure.SOURCE_ROWS));
     }
-    List<Column> fetched = new ArrayList<>(missing);
-    fetched.addAll(
-        List.of(schema.getColumn(schema.bucketFieldId()), schema.getColumn(schema.timeFieldId())));
-    Optional.ofNullable(clusterColumn).ifPresent(fetched::add);
-    List<Source> sources = fetchColumns(fetched, fileRows, priority);
-    encodeSegment(missing, sources, null, fileRows, clusterColumn);
+    List<Column> sortColumns =
+        new ArrayList<>(
+            List.of(
+                schema.getColumn(schema.bucketFieldId()), schema.getColumn(schema.timeFieldId())));
+    Optional.ofNullable(clusterColumn).ifPresent(sortColumns::add);
+    loadInGroups(
+        missing,
+        sortColumns,
+        fileRows,
+        priority,
+        group -> {
+          List<Column> fetched = Stream.concat(group.stream(), sortColumns.stream()).toList();
+          encodeSegment(
+              group, fetchColumns(fetched, fileRows, priority), null, fileRows, clusterColumn);
+        });
+  }
+
+  /**
+   * Passes the first group of {@code columns} to {@code firstLoad}, which also fetches {@code
+   * sortColumns} and leaves the row order in {@link #blocks}. Then loads the other groups.
+   */
+  private void loadInGroups(
+      List<Column> columns,
+      List<Column> sortColumns,
+      List<List<RowRange>> fileRows,
+      ReadPriority priority,
+      Consumer<List<Column>> firstLoad) {
+    List<Column> fetched = Stream.concat(columns.stream(), sortColumns.stream()).toList();
+    long dictionaryBytes =
+        Futures.await(
+                SourceRows.measureRows(
+                    segment,
+                    table.getDerivedColumns().listStoredColumns(fetched),
+                    fileRows,
+                    priority))
+            .dictionaryBytes();
+    if (dictionaryBytes <= MAX_GROUP_DICTIONARY_BYTES || columns.size() <= 1) {
+      table
+          .getLoader()
+          .getMemory()
+          .runWithDictionaries(
+              SegmentLoader.isSmall(segment), dictionaryBytes, () -> firstLoad.accept(columns));
+      return;
+    }
+    int middle = columns.size() / 2;
+    loadInGroups(columns.subList(0, middle), sortColumns, fileRows, priority, firstLoad);
+    loadInGroups(
+        columns.subList(middle, columns.size()),
+        List.of(),
+        fileRows,
+        priority,
+        group -> loadInKnownOrder(group, false, Objects.requireNonNull(segment.origin), priority));
   }
 
   /** Loads {@code columns}, and the times if {@code needsTimes}, without sorting. */

@@ -44,6 +44,9 @@ public final class KeySegments {
    */
   private static final int PACK_DIVISOR = 4;
 
+  /** Bounds the dictionaries of one column that the load of a shared segment holds at once. */
+  private static final int MAX_PACK_FILE_COUNT = 64;
+
   private static final int MAX_SEGMENT_COUNT = 2000;
   private static final int MIN_MISS_COUNT = 32;
 
@@ -84,6 +87,7 @@ public final class KeySegments {
     List<Segment> selected = new ArrayList<>();
     List<FileSet> pack = new ArrayList<>();
     long packRowCount = 0;
+    int packFileCount = 0;
     for (FileSet set : sets) {
       if (set.segments.stream().noneMatch(segment -> segment.getTimes().overlaps(times))
           || readsWholeSegments(set, keys, columns)) {
@@ -91,14 +95,17 @@ public final class KeySegments {
       } else if (!set.segments.stream().allMatch(segment -> lacksKeys(segment, keys, context))) {
         set.segments.forEach(segment -> recordMiss(segment, columns));
         if (!pack.isEmpty()
-            && packRowCount + set.estimatedRowCount
-                > set.segments.getFirst().getTable().getSegmentRows() / PACK_DIVISOR) {
+            && (packFileCount + set.files.size() > MAX_PACK_FILE_COUNT
+                || packRowCount + set.estimatedRowCount
+                    > set.segments.getFirst().getTable().getSegmentRows() / PACK_DIVISOR)) {
           selected.add(selectKeys(pack, keys));
           pack = new ArrayList<>();
           packRowCount = 0;
+          packFileCount = 0;
         }
         pack.add(set);
         packRowCount += set.estimatedRowCount;
+        packFileCount += set.files.size();
       }
     }
     if (!pack.isEmpty()) {

@@ -11,11 +11,13 @@ import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
 import io.loglake.format.DataFileReader;
+import io.loglake.format.DictionaryCache;
 import io.loglake.format.RowRange;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Keeps data files open, so that footers, indexes and dictionaries are read once. Thread-safe. */
@@ -28,7 +30,9 @@ public final class FileReaders {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
   private final ObjectStore store;
+  private final long heapBytes;
   private final AsyncCache<String, OpenFile> openFiles;
+  private final DictionaryCache dictionaries;
 
   /** {@code sliceByColumn} has the reads of {@link #prefetchSlice}. */
   private record OpenFile(
@@ -38,13 +42,17 @@ public final class FileReaders {
     }
   }
 
+  /** Dictionaries get what the readers leave of {@code heapBytes}, but at least half as much. */
   public FileReaders(ObjectStore store, long heapBytes) {
+    this.heapBytes = heapBytes;
+    dictionaries = new DictionaryCache(heapBytes);
     this.store = store;
     openFiles =
         Caffeine.newBuilder()
             .maximumWeight(heapBytes)
             .expireAfterAccess(IDLE_TIMEOUT)
             .<String, OpenFile>weigher((_, file) -> file.getWeight())
+            .evictionListener((_, file, _) -> Objects.requireNonNull(file).pages.evictPages())
             .buildAsync();
   }
 
@@ -84,18 +92,20 @@ public final class FileReaders {
         .exceptionally(_ -> null);
   }
 
-  /** Weighs the readers again; they grow as they read indexes, dictionaries and pages. */
+  /** Weighs the readers again; they grow as they read indexes and pages. */
   public void updateWeights() {
-    Policy.Eviction<String, OpenFile> eviction =
-        openFiles.synchronous().policy().eviction().orElseThrow();
-    eviction
-        .coldest(Integer.MAX_VALUE)
-        .forEach(
-            (path, file) -> {
-              if (file.getWeight() > 1.25 * eviction.weightOf(path).orElse(Integer.MAX_VALUE)) {
-                openFiles.synchronous().asMap().replace(path, file, file);
-              }
-            });
+    openFiles.asMap().keySet().forEach(this::updateWeight);
+    dictionaries.setLimitBytes(
+        Math.max(heapBytes / 2, heapBytes - CacheWeights.getWeight(openFiles.synchronous())));
+  }
+
+  private void updateWeight(String path) {
+    Policy<String, OpenFile> policy = openFiles.synchronous().policy();
+    if (policy.getIfPresentQuietly(path) instanceof OpenFile file
+        && file.getWeight()
+            > 1.25 * policy.eviction().orElseThrow().weightOf(path).orElse(Integer.MAX_VALUE)) {
+      openFiles.synchronous().asMap().replace(path, file, file);
+    }
   }
 
   public boolean isLocal(DataFile file) {
@@ -103,7 +113,7 @@ public final class FileReaders {
   }
 
   public long getSizeBytes() {
-    return CacheWeights.getWeight(openFiles.synchronous());
+    return CacheWeights.getWeight(openFiles.synchronous()) + dictionaries.getSizeBytes();
   }
 
   public void closeReader(DataFile file) {
@@ -118,8 +128,9 @@ public final class FileReaders {
     return openFiles.get(
         file.path(),
         (_, _) -> {
-          PageCache pages = new PageCache(store);
-          return DataFileReader.open(file.level() == 0 ? pages : store, file, INDEX_PRIORITY)
+          PageCache pages = new PageCache(store, () -> updateWeight(file.path()));
+          return DataFileReader.open(
+                  file.level() == 0 ? pages : store, file, INDEX_PRIORITY, dictionaries)
               .thenApply(reader -> new OpenFile(reader, pages, new HashMap<>()));
         });
   }

@@ -22,7 +22,9 @@ final class PageCache extends ForwardingObjectStore {
   static final int MAX_BYTES = 8 << 20;
 
   private final NavigableMap<Long, Entry> entryByOffset = new TreeMap<>();
+  private final Runnable growthListener;
   private long sizeBytes;
+  private boolean isEvicted;
 
   private record Entry(ByteRange range, CompletableFuture<byte[]> content) {
     boolean contains(ByteRange part) {
@@ -38,8 +40,17 @@ final class PageCache extends ForwardingObjectStore {
     }
   }
 
-  PageCache(ObjectStore store) {
+  /** {@code growthListener} runs, without a lock, before each read from {@code store}. */
+  PageCache(ObjectStore store, Runnable growthListener) {
     super(store);
+    this.growthListener = growthListener;
+  }
+
+  /** Keeps no ranges from now on, because queries may still reference the file's reader. */
+  synchronized void evictPages() {
+    isEvicted = true;
+    entryByOffset.clear();
+    sizeBytes = 0;
   }
 
   synchronized long getSizeBytes() {
@@ -62,12 +73,13 @@ final class PageCache extends ForwardingObjectStore {
         int index = missing.size();
         missing.add(range);
         parts.add(fetch.thenApply(contents -> contents.get(index)));
-        if (sizeBytes + range.length() <= MAX_BYTES) {
+        if (!isEvicted && sizeBytes + range.length() <= MAX_BYTES) {
           addEntry(new Entry(range, parts.getLast()));
         }
       }
     }
     if (!missing.isEmpty()) {
+      growthListener.run();
       var _ =
           CompletableFuture.completedFuture(missing)
               .thenCompose(_ -> super.readRanges(path, missing, priority))

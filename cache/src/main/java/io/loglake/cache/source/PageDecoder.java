@@ -39,6 +39,11 @@ public final class PageDecoder {
     return storedColumns;
   }
 
+  /** Returns a decoder of other {@code columns} of the same table. */
+  PageDecoder createDecoder(List<Column> columns) {
+    return new PageDecoder(derivedColumns, columns);
+  }
+
   /** Returns a vector per page. */
   public Iterable<ColumnVector> decodePages(List<FetchedRows> pages, Column column) {
     return Iterables.transform(pages, page -> decodePage(page, column, new HashMap<>()));

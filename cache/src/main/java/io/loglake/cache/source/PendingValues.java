@@ -8,6 +8,7 @@ import io.loglake.core.table.Column;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
+import io.loglake.format.FetchSize;
 import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
 import io.loglake.format.VectorSlice;
@@ -21,20 +22,20 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A read of a few rows of a segment from the files' pages. Each row may lie in another page, so the
- * pages are measured first. They are read ahead if the node has memory for that, and otherwise
- * fetched and decoded in windows of bounded size. Not thread-safe.
+ * A read of a few rows of a segment from the files' pages. Each row may lie in another page and
+ * file, so the pages and dictionaries are measured first. They are read ahead if the node has
+ * memory for that, and otherwise fetched and decoded in windows of bounded size. Not thread-safe.
  */
 public final class PendingValues implements AutoCloseable {
   private static final long MAX_READ_AHEAD_BYTES = 16 << 20;
 
-  /** The limit of a window's compressed pages. Those of one row may exceed it. */
+  /** The limit of a window's compressed pages and dictionaries. Those of one row may exceed it. */
   private static final long MAX_WINDOW_BYTES = 4 << 20;
 
   private final Segment segment;
   private final List<List<RowRange>> fileRows;
   private final List<Column> columns;
-  private final PageDecoder decoder;
+  private final Window allValues;
   private final ReadContext context;
   private final int[] sortedRows;
 
@@ -52,6 +53,14 @@ public final class PendingValues implements AutoCloseable {
 
   /** Null once this read is closed. */
   private @Nullable CompletableFuture<List<FetchedRows>> readAhead;
+
+  /** Ranges of {@link #sortedRows} and {@link #columns}, and the decoder of those columns. */
+  private record Window(
+      int startRow, int endRow, int startColumn, int endColumn, PageDecoder decoder) {
+    Window selectRows(int start, int end) {
+      return new Window(start, end, startColumn, endColumn, decoder);
+    }
+  }
 
   /**
    * The size of a column's concatenation, which stays dictionary-encoded if all of its parts are.
@@ -91,19 +100,20 @@ public final class PendingValues implements AutoCloseable {
     this.segment = segment;
     this.fileRows = fileRows;
     this.columns = columns;
-    this.decoder = decoder;
     this.context = context;
     sortedRows = IntStream.of(sourceRows).sorted().toArray();
     positions = IntStream.of(sourceRows).map(row -> Arrays.binarySearch(sortedRows, row)).toArray();
     columns.forEach(_ -> partsByColumn.add(new ArrayList<>()));
     columns.forEach(_ -> sizesByColumn.add(new ColumnSize()));
     nodeMemory = segment.getTable().getLoader().getMemory();
-    reservation = measurePages(0, sortedRows.length).thenApply(this::tryReserveReadAhead);
+    allValues = new Window(0, sortedRows.length, 0, columns.size(), decoder);
+    reservation =
+        measureFetch(allValues).thenApply(size -> tryReserveReadAhead(size.getTotalBytes()));
     readAhead =
         reservation.thenCompose(
             bytes ->
                 bytes.isPresent()
-                    ? fetchPages(0, sortedRows.length)
+                    ? fetchPages(allValues)
                     : CompletableFuture.completedFuture(List.of()));
   }
 
@@ -115,9 +125,9 @@ public final class PendingValues implements AutoCloseable {
     try {
       List<FetchedRows> parts = context.await(readAhead);
       if (reservation.join().isPresent()) {
-        decodeParts(parts, 0);
+        decodeParts(allValues, parts, 0);
       } else {
-        readWindows(0, sortedRows.length);
+        readWindows(allValues);
       }
       List<ColumnVector> vectors = new ArrayList<>();
       for (int index = 0; index < columns.size(); index++) {
@@ -152,26 +162,55 @@ public final class PendingValues implements AutoCloseable {
         : Optional.empty();
   }
 
-  /** Reads {@code sortedRows[start..end)}. */
-  private void readWindows(int start, int end) {
+  /** Reads {@code window} in parts of bounded size. The parts of each column ascend. */
+  private void readWindows(Window window) {
     context.checkCanceled();
-    long pageBytes = context.await(measurePages(start, end));
-    if (pageBytes > MAX_WINDOW_BYTES && pageBytes > context.await(measurePages(start, start + 1))) {
-      int middle = (start + end) >>> 1;
-      readWindows(start, middle);
-      readWindows(middle, end);
-      return;
+    long fetchBytes = context.await(measureFetch(window)).getTotalBytes();
+    List<Window> halves =
+        fetchBytes > MAX_WINDOW_BYTES ? splitWindow(window, fetchBytes) : List.of();
+    if (halves.isEmpty()) {
+      reportSize(fetchBytes);
+      decodeParts(window, context.await(fetchPages(window)), fetchBytes);
     }
-    reportSize(pageBytes);
-    decodeParts(context.await(fetchPages(start, end)), pageBytes);
+    halves.forEach(this::readWindows);
+  }
+
+  /** Returns no windows if {@code window}, of {@code fetchBytes}, cannot be made smaller. */
+  private List<Window> splitWindow(Window window, long fetchBytes) {
+    FetchSize firstRow =
+        context.await(measureFetch(window.selectRows(window.startRow, window.startRow + 1)));
+    // Windows of the same columns of a file would each need the same dictionaries.
+    if (firstRow.dictionaryBytes() > MAX_WINDOW_BYTES / 2
+        && window.endColumn - window.startColumn > 1) {
+      int middle = (window.startColumn + window.endColumn) >>> 1;
+      return List.of(
+          selectColumns(window, window.startColumn, middle),
+          selectColumns(window, middle, window.endColumn));
+    }
+    int middle = (window.startRow + window.endRow) >>> 1;
+    return middle > window.startRow && fetchBytes > firstRow.getTotalBytes()
+        ? List.of(
+            window.selectRows(window.startRow, middle), window.selectRows(middle, window.endRow))
+        : List.of();
+  }
+
+  private Window selectColumns(Window window, int startColumn, int endColumn) {
+    return new Window(
+        window.startRow,
+        window.endRow,
+        startColumn,
+        endColumn,
+        window.decoder.createDecoder(columns.subList(startColumn, endColumn)));
   }
 
   /** {@code pageBytes} is the size of {@code parts} that is accounted to the query. */
-  private void decodeParts(List<FetchedRows> parts, long pageBytes) {
+  private void decodeParts(Window window, List<FetchedRows> parts, long pageBytes) {
     context.recordMiss(parts.stream().mapToLong(FetchedRows::getFetchedBytes).sum());
-    for (int index = 0; index < columns.size(); index++) {
+    for (int index = window.startColumn; index < window.endColumn; index++) {
       for (FetchedRows part : parts) {
-        ColumnVector values = decoder.decodePage(part, columns.get(index), new HashMap<>());
+        ColumnVector values =
+            VectorSlice.trimDictionaries(
+                window.decoder.decodePage(part, columns.get(index), new HashMap<>()));
         decodedBytes += sizesByColumn.get(index).addPart(values);
         maxColumnBytes = Math.max(maxColumnBytes, sizesByColumn.get(index).sizeBytes);
         reportSize(pageBytes);
@@ -185,17 +224,18 @@ public final class PendingValues implements AutoCloseable {
     context.setFetchedSize(pageBytes, decodedBytes + 2 * maxColumnBytes);
   }
 
-  private CompletableFuture<Long> measurePages(int start, int end) {
+  private CompletableFuture<FetchSize> measureFetch(Window window) {
     return SourceRows.measureRows(
-        segment, decoder.getStoredColumns(), selectFileRows(start, end), context.getPriority());
+        segment, window.decoder.getStoredColumns(), selectFileRows(window), context.getPriority());
   }
 
-  private CompletableFuture<List<FetchedRows>> fetchPages(int start, int end) {
+  private CompletableFuture<List<FetchedRows>> fetchPages(Window window) {
     return SourceRows.fetchRows(
-        segment, decoder.getStoredColumns(), selectFileRows(start, end), context.getPriority());
+        segment, window.decoder.getStoredColumns(), selectFileRows(window), context.getPriority());
   }
 
-  private List<List<RowRange>> selectFileRows(int start, int end) {
-    return SourceRows.selectFileRows(fileRows, Arrays.copyOfRange(sortedRows, start, end));
+  private List<List<RowRange>> selectFileRows(Window window) {
+    return SourceRows.selectFileRows(
+        fileRows, Arrays.copyOfRange(sortedRows, window.startRow, window.endRow));
   }
 }

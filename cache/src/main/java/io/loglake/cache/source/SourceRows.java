@@ -6,9 +6,9 @@ import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.format.FetchSize;
 import io.loglake.format.FetchedRows;
 import io.loglake.format.MatchedRows;
-import io.loglake.format.PageTotals;
 import io.loglake.format.RowRange;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -82,15 +82,15 @@ public final class SourceRows {
         (file, rows, filePriority) -> file.fetchRows(columns, rows, filePriority));
   }
 
-  /** Returns the bytes of the pages that {@link #fetchRows} reads. */
-  static CompletableFuture<Long> measureRows(
+  /** Returns the bytes that {@link #fetchRows} reads. */
+  public static CompletableFuture<FetchSize> measureRows(
       Segment segment, List<Column> columns, List<List<RowRange>> fileRows, ReadPriority priority) {
     return requestFiles(
             segment,
             fileRows,
             priority,
-            (file, rows, filePriority) -> file.measurePages(columns, rows, filePriority))
-        .thenApply(totals -> totals.stream().mapToLong(PageTotals::sizeBytes).sum());
+            (file, rows, filePriority) -> file.measureFetch(columns, rows, filePriority))
+        .thenApply(sizes -> sizes.stream().reduce(FetchSize.ZERO, FetchSize::plus));
   }
 
   private interface FileRequest<T> {

@@ -25,6 +25,9 @@ final class PageFetcher implements AutoCloseable {
   /** The stored size of all columns of the rows of one request, which bounds the response. */
   private static final long MAX_REQUEST_BYTES = 4 << 20;
 
+  /** A file with more uncached, compressed dictionaries is not read ahead of the previous one. */
+  private static final long MAX_READ_AHEAD_DICTIONARY_BYTES = 2 << 20;
+
   private final PageScan scan;
   private final ShardSlice slice;
   private final List<Column> storedColumns;
@@ -39,7 +42,7 @@ final class PageFetcher implements AutoCloseable {
   private final Deque<DataFile> responseFiles = new ArrayDeque<>();
   private boolean needsTimeFilter;
 
-  private record Request(DataFileReader reader, List<RowRange> rows) {}
+  private record Request(DataFileReader reader, List<RowRange> rows, long dictionaryBytes) {}
 
   PageFetcher(PageScan scan, ShardSlice slice, List<Column> storedColumns) {
     this.storedColumns = storedColumns;
@@ -64,7 +67,8 @@ final class PageFetcher implements AutoCloseable {
       }
       FetchedRows rows = context.await(responses.remove());
       needsTimeFilter = !slice.containsTimes(responseFiles.remove().times());
-      memory.updateUsage(rows.getFetchedBytes() * (1 + responses.size()));
+      memory.updateUsage(
+          rows.getFetchedBytes() * (1 + responses.size()) + rows.getDictionaryBytes());
       context.addCount(Counter.REMOTE_BYTES, rows.getFetchedBytes());
       context.addCount(Counter.ROWS_SCANNED, rows.getRowCount());
       pages.addAll(rows.withColumns(storedColumns).splitByPage());
@@ -87,7 +91,13 @@ final class PageFetcher implements AutoCloseable {
                 .openReader(files.next())
                 .thenCompose(this::planRequests));
       }
-      if (unsentRequests.poll() instanceof Request request) {
+      if (unsentRequests.peek() instanceof Request request) {
+        if (request.dictionaryBytes > MAX_READ_AHEAD_DICTIONARY_BYTES
+            && !responses.isEmpty()
+            && !request.reader.getFile().equals(responseFiles.getLast())) {
+          return;
+        }
+        unsentRequests.remove();
         responses.add(
             request.reader.fetchRows(
                 listColumns(request.reader.getFile()), request.rows, ReadPriority.SCAN));
@@ -125,17 +135,22 @@ final class PageFetcher implements AutoCloseable {
                   reader.restrictToSubstrings(
                       ranges, text.column(), text.substrings(), ReadPriority.SCAN));
     }
-    return rows.thenApply(ranges -> partitionRows(reader, ranges, maxRowCount));
+    return rows.thenCompose(
+        ranges ->
+            reader
+                .measureFetch(storedColumns, ranges, FileReaders.INDEX_PRIORITY)
+                .thenApply(
+                    size -> partitionRows(reader, ranges, maxRowCount, size.dictionaryBytes())));
   }
 
   private static List<Request> partitionRows(
-      DataFileReader reader, List<RowRange> ranges, int maxRowCount) {
+      DataFileReader reader, List<RowRange> ranges, int maxRowCount, long dictionaryBytes) {
     List<Request> requests = new ArrayList<>();
     int remainingCount = 0;
     for (RowRange range : ranges) {
       for (int start = range.start(); start < range.end(); ) {
         if (remainingCount == 0) {
-          requests.add(new Request(reader, new ArrayList<>()));
+          requests.add(new Request(reader, new ArrayList<>(), dictionaryBytes));
           remainingCount = maxRowCount;
         }
         int rowCount = Math.min(remainingCount, range.end() - start);
