@@ -24,6 +24,12 @@ public interface ReadContext {
    */
   default void setFetchedSize(long pageBytes, long decodedBytes) {}
 
+  /**
+   * Accounts for heap that the reader holds between batches; negative {@code bytes} release it.
+   * Throws if the query may not have that memory.
+   */
+  default void addBatchBytes(long bytes) {}
+
   /** Returns the account for the loads that other threads run for this reader. */
   default CpuAccount getCpuAccount() {
     return CpuAccount.NONE;

@@ -87,6 +87,7 @@ public final class SegmentReader implements AutoCloseable {
   /** Weak, because a scan may keep many readers open, and a stream's pages can be read again. */
   private final Map<Column, WeakReference<CachedColumn>> streams = new HashMap<>();
 
+  private final Map<Column, Long> streamedBytesByColumn = new HashMap<>();
   private @Nullable Runs runs;
   private boolean hasRareColumn;
 
@@ -331,6 +332,15 @@ public final class SegmentReader implements AutoCloseable {
     blocks.values().forEach(Block::release);
     blocks.clear();
     runs = null;
+    streams.clear();
+    streamedBytesByColumn.values().forEach(bytes -> context.addBatchBytes(-bytes));
+    streamedBytesByColumn.clear();
+  }
+
+  /** Accounts for the heap of the stream of {@code column}, until this reader is closed. */
+  public void setStreamedBytes(Column column, long bytes) {
+    context.addBatchBytes(bytes - streamedBytesByColumn.getOrDefault(column, 0L));
+    streamedBytesByColumn.put(column, bytes);
   }
 
   /** Acquires the structure and {@code columns}, so that reading them never waits. */

@@ -62,7 +62,7 @@ public record VectorSlice(ColumnVector vector, int start, int end) {
   }
 
   /** Returns the decoded size of the text in this slice. */
-  long countTextBytes() {
+  public long countTextBytes() {
     return switch (vector) {
       case BytesVector text -> text.offsets()[end] - text.offsets()[start];
       case DictionaryVector encoded -> {

@@ -23,7 +23,7 @@ import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.Plans.Measure;
-import io.loglake.testing.ExpectedFailure;
+import io.loglake.scan.streaming.StreamingPolicy;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cases in which a kernel's shortcut does not hold, and it must start again or decline. */
@@ -265,14 +266,15 @@ class KernelFallbackTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void readsFewVeryWideAdjacentRowsInBoundedRequests(boolean isLookup) {
-    assertWideRunIsDivided(isLookup, file -> file);
+    assertWideRunIsDivided(isLookup, StreamingPolicy.AUTO, file -> file);
   }
 
-  @Test
-  @ExpectedFailure(value = "E4", message = "to be less than")
-  void dividesAWideRunInAFileThatRecordsItsMeanWidth() {
+  @ParameterizedTest
+  @CsvSource({"true, AUTO", "false, ALWAYS"})
+  void dividesAWideRunInAFileThatRecordsItsMeanWidth(boolean isLookup, StreamingPolicy policy) {
     assertWideRunIsDivided(
-        true,
+        isLookup,
+        policy,
         file ->
             new DataFile(
                 file.path(),
@@ -313,7 +315,8 @@ class KernelFallbackTest {
     assertThat(table.store.maxReadBytes.get()).isLessThan(16 << 20);
   }
 
-  private void assertWideRunIsDivided(boolean isLookup, UnaryOperator<DataFile> describeFile) {
+  private void assertWideRunIsDivided(
+      boolean isLookup, StreamingPolicy policy, UnaryOperator<DataFile> describeFile) {
     Random random = new Random(1);
     byte[] bytes = new byte[750_000];
     IntStream.range(0, 300_000).forEach(row -> addRow(2 + row, row, "", row));
@@ -335,11 +338,15 @@ class KernelFallbackTest {
         new Expression.Call("length", List.of(plans.column("kind")), DataType.INTEGER);
 
     assertThat(
-            execute(
+            table.execute(
                 Plans.aggregate(
                     plans.scan(isLookup ? List.of(plans.compare("user_id", "=", 1L)) : List.of()),
                     List.of(),
-                    List.of(Measure.of("sum", length), Measure.of("count")))))
+                    List.of(Measure.of("sum", length), Measure.of("count"))),
+                table.getSnapshot(),
+                SHARDS,
+                new SimpleQueryContext(),
+                policy))
         .containsExactly(List.of(48_000_000L, isLookup ? 48L : 300_048L));
 
     assertThat(table.store.maxReadBytes.get()).isLessThan(16 << 20);

@@ -2,6 +2,7 @@ package io.loglake.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -11,14 +12,18 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
+import io.loglake.engine.memory.QueryContext;
+import io.loglake.engine.memory.SimpleQueryContext;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -91,6 +96,29 @@ class StreamedColumnTest {
     }
 
     assertThat(isLoaded).startsWith(false, false).endsWith(true);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listPlans")
+  void accountsForItsWindowsUntilTheSegmentIsClosed(PlanNode plan) {
+    table.restartService();
+    LongSummaryStatistics totals = new LongSummaryStatistics();
+    AtomicLong batchBytes = new AtomicLong();
+    QueryContext delegate = new SimpleQueryContext();
+    QueryContext context =
+        Reflection.newProxy(
+            QueryContext.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("addBatchBytes")) {
+                totals.accept(batchBytes.addAndGet((Long) arguments[0]));
+              }
+              return method.invoke(delegate, arguments);
+            });
+
+    table.execute(plan, table.getSnapshot(), ONE_SHARD, context);
+
+    assertThat(totals.getMax()).isGreaterThan(500_000);
+    assertThat(batchBytes.get()).isZero();
   }
 
   /** Both files have rows of each user, whose sessions overlap. */

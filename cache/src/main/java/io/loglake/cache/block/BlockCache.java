@@ -117,8 +117,8 @@ public final class BlockCache implements AutoCloseable {
   /**
    * The sizes of a cache.
    *
-   * @param residentBytes the resident memory of all blocks, cached or not, above which the memory
-   *     tier shrinks to its protected share
+   * @param residentBytes the resident memory of all blocks, cached or not, which is exceeded only
+   *     if all of them are referenced
    * @param nativeBytes the resident memory above which an allocation fails
    * @param diskBytes the limit of the disk tier, which also takes no more than {@code diskShare} of
    *     the space that other files leave

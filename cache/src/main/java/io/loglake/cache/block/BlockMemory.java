@@ -38,8 +38,8 @@ final class BlockMemory {
   }
 
   /**
-   * At the resident target, evicts unprotected blocks. At the limit, evicts any blocks, then waits
-   * for readers, and then throws {@code OVERLOADED}.
+   * At the resident target, evicts unprotected blocks, and then all that no reader references. At
+   * the limit, waits for readers, and then throws {@code OVERLOADED}.
    */
   static long allocate(long sizeBytes) {
     long limitBytes = getLimitBytes();
@@ -58,7 +58,8 @@ final class BlockMemory {
       if (address.isPresent()) {
         return address.getAsLong();
       }
-    } while (CACHES.stream().anyMatch(cache -> cache.evictUnprotectedBlocks(sizeBytes)));
+    } while (CACHES.stream().anyMatch(cache -> cache.evictUnprotectedBlocks(sizeBytes))
+        || CACHES.stream().anyMatch(cache -> cache.evictUnreferencedBlocks(sizeBytes)));
     return allocateAboveTarget(sizeBytes, limitBytes);
   }
 

@@ -8,22 +8,23 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The heap that segment builds use for compressed pages and sort arrays. Large and small builds
  * have separate limits, so fresh rows never wait for a cold scan. The pages that queries read ahead
- * have a third, and the files' dictionaries that builds fetch have two more. Thread-safe.
+ * have a third, and the dictionaries and unexpected pages that builds fetch have two more.
+ * Thread-safe.
  */
 public final class LoadMemory {
   private static final int PERMIT_BYTES = 1024;
   private static final int SMALL_SHARE_DIVISOR = 4;
 
-  private static final int DICTIONARY_SHARE_DIVISOR = 8;
+  private static final int FETCH_SHARE_DIVISOR = 8;
 
   /** The number of load threads bounds the sum of smaller reads, so they never wait. */
-  private static final long MAX_UNRESERVED_DICTIONARY_BYTES = 2 << 20;
+  private static final long MAX_UNRESERVED_FETCH_BYTES = 2 << 20;
 
   private final Limit small;
   private final Limit large;
   private final Limit readAhead;
-  private final Limit smallDictionaries;
-  private final Limit largeDictionaries;
+  private final Limit smallFetches;
+  private final Limit largeFetches;
   private final AtomicLong reservedBytes = new AtomicLong();
 
   private record Limit(int permitCount, Semaphore permits) {
@@ -37,8 +38,8 @@ public final class LoadMemory {
     small = Limit.create(capacityBytes / SMALL_SHARE_DIVISOR);
     large = Limit.create(capacityBytes - capacityBytes / SMALL_SHARE_DIVISOR);
     readAhead = Limit.create(capacityBytes / SMALL_SHARE_DIVISOR);
-    smallDictionaries = Limit.create(capacityBytes / DICTIONARY_SHARE_DIVISOR);
-    largeDictionaries = Limit.create(capacityBytes / DICTIONARY_SHARE_DIVISOR);
+    smallFetches = Limit.create(capacityBytes / FETCH_SHARE_DIVISOR);
+    largeFetches = Limit.create(capacityBytes / FETCH_SHARE_DIVISOR);
   }
 
   /** Returns false, without waiting, if other reads hold the memory. */
@@ -63,14 +64,14 @@ public final class LoadMemory {
   }
 
   /**
-   * Waits for the {@code bytes} of compressed dictionaries and runs {@code step}, a part of a build
-   * that reserves nothing else. A step above the limit runs alone.
+   * Waits for the {@code bytes} that {@code step}, a part of a build, fetches beyond the build's
+   * reservation. A step above the limit runs alone, and one above {@link #getMaxBuildBytes} fails.
    */
-  void runWithDictionaries(boolean isSmall, long bytes, Runnable step) {
-    if (bytes <= MAX_UNRESERVED_DICTIONARY_BYTES) {
+  void runFetch(boolean isSmall, long bytes, Runnable step) {
+    if (bytes <= MAX_UNRESERVED_FETCH_BYTES) {
       step.run();
     } else if (bytes <= getMaxBuildBytes()) {
-      runWithinLimit(isSmall ? smallDictionaries : largeDictionaries, bytes, step);
+      runWithinLimit(isSmall ? smallFetches : largeFetches, bytes, step);
     } else {
       throw new LogLakeException(
           ErrorCode.OUT_OF_MEMORY,

@@ -21,6 +21,7 @@ import io.loglake.cache.order.RowOrder;
 import io.loglake.cache.shard.FileSet;
 import io.loglake.cache.source.FileReaders;
 import io.loglake.cache.source.PageDecoder;
+import io.loglake.cache.source.PageWindows;
 import io.loglake.cache.source.SourceRows;
 import io.loglake.cache.source.WideColumns;
 import io.loglake.core.Futures;
@@ -33,6 +34,7 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.DensePage;
+import io.loglake.format.FetchSize;
 import io.loglake.format.FetchedRows;
 import io.loglake.format.MatchedRows;
 import io.loglake.format.RowRange;
@@ -58,8 +60,11 @@ public final class SegmentBuilder {
   /** The codes of this many columns fit the heap that a build reserves. */
   private static final int MAX_CONCURRENT_COLUMNS = 5;
 
-  /** A build fetches its columns in groups whose uncached dictionaries have at most this size. */
-  private static final long MAX_GROUP_DICTIONARY_BYTES = 8 << 20;
+  /**
+   * A build fetches its columns in groups whose uncached dictionaries, and pages beyond the build's
+   * reservation, have at most this size.
+   */
+  private static final long MAX_GROUP_BYTES = 8 << 20;
 
   private final Segment segment;
   private final TableCache table;
@@ -76,6 +81,9 @@ public final class SegmentBuilder {
   private BlockKey requiredKey = Structure.RUNS;
 
   private long fetchedBytes;
+
+  /** Whether the pages of the current group, which then has one column, exceed its limit. */
+  private boolean fetchesWindows;
 
   /** The rows of one file or segment, in the order of bucket and key. */
   private record Source(int rowCount, Function<Column, Iterable<DensePage>> parts) {}
@@ -182,20 +190,20 @@ public final class SegmentBuilder {
       ReadPriority priority,
       Consumer<List<Column>> firstLoad) {
     List<Column> fetched = Stream.concat(columns.stream(), sortColumns.stream()).toList();
-    long dictionaryBytes =
+    FetchSize size =
         Futures.await(
-                SourceRows.measureRows(
-                    segment,
-                    table.getDerivedColumns().listStoredColumns(fetched),
-                    fileRows,
-                    priority))
-            .dictionaryBytes();
-    if (dictionaryBytes <= MAX_GROUP_DICTIONARY_BYTES || columns.size() <= 1) {
+            SourceRows.measureRows(
+                segment, table.getDerivedColumns().listStoredColumns(fetched), fileRows, priority));
+    long excessPageBytes = Math.max(0, size.pageBytes() - SegmentLoader.getReservedBytes(segment));
+    if (size.dictionaryBytes() + excessPageBytes <= MAX_GROUP_BYTES || columns.size() <= 1) {
+      fetchesWindows = excessPageBytes > MAX_GROUP_BYTES;
       table
           .getLoader()
           .getMemory()
-          .runWithDictionaries(
-              SegmentLoader.isSmall(segment), dictionaryBytes, () -> firstLoad.accept(columns));
+          .runFetch(
+              SegmentLoader.isSmall(segment),
+              size.dictionaryBytes() + (fetchesWindows ? 0 : excessPageBytes),
+              () -> firstLoad.accept(columns));
       return;
     }
     int middle = columns.size() / 2;
@@ -423,19 +431,10 @@ public final class SegmentBuilder {
             : IntStream.of(SourceRows.countRowsByPage(ranges, pages))
                 .filter(count -> count > 0)
                 .toArray();
-    int from = findPartStart(rowCounts, segment.partIndex);
-    int to = findPartStart(rowCounts, segment.partIndex + 1);
-    List<RowRange> part = new ArrayList<>();
-    for (RowRange range : ranges) {
-      int start = Math.max(0, from);
-      int end = Math.min(range.getRowCount(), to);
-      if (start < end) {
-        part.add(new RowRange(range.start() + start, range.start() + end));
-      }
-      from -= range.getRowCount();
-      to -= range.getRowCount();
-    }
-    return part;
+    return SourceRows.sliceRows(
+        ranges,
+        findPartStart(rowCounts, segment.partIndex),
+        findPartStart(rowCounts, segment.partIndex + 1));
   }
 
   /**
@@ -463,6 +462,23 @@ public final class SegmentBuilder {
   private List<Source> fetchColumns(
       List<Column> columns, List<List<RowRange>> fileRows, ReadPriority priority) {
     PageDecoder decoder = new PageDecoder(table.getDerivedColumns(), columns);
+    if (fetchesWindows) {
+      return IntStream.range(0, fileRows.size())
+          .filter(file -> !fileRows.get(file).isEmpty())
+          .mapToObj(
+              file ->
+                  new Source(
+                      RowRange.countRows(fileRows.get(file)),
+                      new PageWindows(
+                              segment,
+                              file,
+                              fileRows.get(file),
+                              decoder.getStoredColumns(),
+                              priority,
+                              bytes -> fetchedBytes += bytes)
+                          ::decodeDensePages))
+          .toList();
+    }
     if (segment.keys == null
         && segment.files.getFirst().level() == 0
         && table.getOwnedShards().contains(segment.shard)) {
@@ -483,8 +499,7 @@ public final class SegmentBuilder {
     return parts.stream()
         .map(
             part -> {
-              List<FetchedRows> pages =
-                  part.getFetchedBytes() == 0 ? List.of(part) : part.splitByPage();
+              List<FetchedRows> pages = SourceRows.splitByPage(part);
               return new Source(
                   part.getRowCount(), column -> decoder.decodeDensePages(pages, column));
             })

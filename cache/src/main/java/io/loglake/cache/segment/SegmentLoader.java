@@ -318,6 +318,11 @@ public final class SegmentLoader implements AutoCloseable {
         : columns;
   }
 
+  /** Returns the heap that a build of {@code segment} has reserved when it starts. */
+  static long getReservedBytes(Segment segment) {
+    return segment.keys != null ? 0 : estimateBuildBytes(segment);
+  }
+
   /** Counts the compressed pages of all columns, which bounds those that a build fetches. */
   private static long estimateBuildBytes(Segment segment) {
     long pageBytesPerRow =

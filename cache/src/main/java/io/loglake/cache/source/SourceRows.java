@@ -11,9 +11,12 @@ import io.loglake.format.FetchedRows;
 import io.loglake.format.MatchedRows;
 import io.loglake.format.RowRange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Finds the rows of a segment in its files, and reads them from there. */
 public final class SourceRows {
@@ -91,6 +94,63 @@ public final class SourceRows {
             priority,
             (file, rows, filePriority) -> file.measureFetch(columns, rows, filePriority))
         .thenApply(sizes -> sizes.stream().reduce(FetchSize.ZERO, FetchSize::plus));
+  }
+
+  /** Returns the argument of {@link #fetchRows} for {@code rows} of only one file. */
+  static List<List<RowRange>> selectFile(int fileIndex, List<RowRange> rows) {
+    List<List<RowRange>> fileRows = new ArrayList<>(Collections.nCopies(fileIndex, List.of()));
+    fileRows.add(rows);
+    return fileRows;
+  }
+
+  /** As {@link FetchedRows#splitByPage}, but the file may lack all requested columns. */
+  public static List<FetchedRows> splitByPage(FetchedRows rows) {
+    return rows.getFetchedBytes() == 0 ? List.of(rows) : rows.splitByPage();
+  }
+
+  /**
+   * Divides {@code rows} of one file, in order, into parts whose pages have at most {@code
+   * maxBytes}, unless one page has more. The mean size of a file's rows gives no such bound.
+   */
+  public static CompletableFuture<List<List<RowRange>>> splitByPageBytes(
+      List<RowRange> rows,
+      long maxBytes,
+      Function<List<RowRange>, CompletableFuture<FetchSize>> measurer) {
+    return measurer
+        .apply(rows)
+        .thenCompose(
+            size ->
+                size.pageBytes() <= maxBytes
+                    ? CompletableFuture.completedFuture(true)
+                    : measurer
+                        .apply(sliceRows(rows, 0, 1))
+                        .thenApply(firstRow -> size.pageBytes() <= firstRow.pageBytes()))
+        .thenCompose(
+            isOnePart -> {
+              if (isOnePart) {
+                return CompletableFuture.completedFuture(List.of(rows));
+              }
+              int rowCount = RowRange.countRows(rows);
+              return splitByPageBytes(sliceRows(rows, 0, rowCount / 2), maxBytes, measurer)
+                  .thenCombine(
+                      splitByPageBytes(sliceRows(rows, rowCount / 2, rowCount), maxBytes, measurer),
+                      (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
+            });
+  }
+
+  /** Returns the rows at the positions {@code [from, to)} among all rows of {@code ranges}. */
+  public static List<RowRange> sliceRows(List<RowRange> ranges, int from, int to) {
+    List<RowRange> part = new ArrayList<>();
+    int firstPosition = 0;
+    for (RowRange range : ranges) {
+      int start = Math.max(0, from - firstPosition);
+      int end = Math.min(range.getRowCount(), to - firstPosition);
+      if (start < end) {
+        part.add(new RowRange(range.start() + start, range.start() + end));
+      }
+      firstPosition += range.getRowCount();
+    }
+    return part;
   }
 
   private interface FileRequest<T> {

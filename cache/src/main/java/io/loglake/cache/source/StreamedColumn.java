@@ -8,17 +8,18 @@ import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.segment.Segment;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.VectorBuilder;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
+import io.loglake.format.VectorSlice;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,15 @@ public final class StreamedColumn implements CachedColumn {
   /** The largest decoded size of the pages that one request fetches. */
   private static final int WINDOW_BYTES = 4 << 20;
 
+  /** A window whose rows are wider than their file records is shortened to this size. */
+  private static final long MAX_FETCHED_BYTES = 2L * WINDOW_BYTES;
+
+  /** A read of more text than this exceeds its estimate, and is accounted while it grows. */
+  private static final long MAX_UNACCOUNTED_BYTES = 16 << 20;
+
+  /** A builder has up to twice the size of its values, and their copy is in the requested order. */
+  private static final int HEAP_BYTES_PER_READ_BYTE = 3;
+
   /**
    * The sessions of a hot key overlap, so that reads in the segment's order decode a page many
    * times.
@@ -59,10 +69,16 @@ public final class StreamedColumn implements CachedColumn {
   private final int windowRowCount;
   private final Supplier<CachedColumn> loader;
   private final int sourceRowCount;
-  private final VectorBuilder sortedValues;
+  private VectorBuilder sortedValues;
+
+  /** The text that the current {@link #readValues} has copied. */
+  private long readBytes;
 
   /** The rows that may still be decoded before {@link #loader} is tried. */
   private long rowBudget;
+
+  /** The windows, dictionaries and decoded pages of all cursors. */
+  private long totalHeldBytes;
 
   private @Nullable CachedColumn loadedColumn;
   private final List<Cursor> cursors = new ArrayList<>();
@@ -141,13 +157,21 @@ public final class StreamedColumn implements CachedColumn {
       }
     }
     sortedValues.clear();
-    for (int cursor = 0; cursor < cursors.size(); cursor++) {
-      for (int request = firstRequests[cursor]; request < firstRequests[cursor + 1]; request++) {
-        cursors.get(cursor).appendValue((int) (requests[request] >>> Integer.SIZE), sortedValues);
-        positions[(int) requests[request]] = request;
+    readBytes = 0;
+    try {
+      for (int cursor = 0; cursor < cursors.size(); cursor++) {
+        for (int request = firstRequests[cursor]; request < firstRequests[cursor + 1]; request++) {
+          cursors.get(cursor).appendValue((int) (requests[request] >>> Integer.SIZE), sortedValues);
+          positions[(int) requests[request]] = request;
+        }
+      }
+      return sortedValues.build().gather(positions, positions.length);
+    } finally {
+      if (readBytes > MAX_UNACCOUNTED_BYTES) {
+        sortedValues = new VectorBuilder(column.type());
+        context.setFetchedSize(0, 0);
       }
     }
-    return sortedValues.build().gather(positions, positions.length);
   }
 
   /** Estimates from the files' metadata, unless the column is loaded. */
@@ -184,6 +208,8 @@ public final class StreamedColumn implements CachedColumn {
     private final TreeMap<Integer, FetchedRows> pagesByFirstRow = new TreeMap<>();
     private int windowStart;
     private int windowEnd;
+    private long windowBytes;
+    private long heldBytes;
     private @Nullable ColumnVector page;
     private int pageStart;
     private final Map<Column, ColumnVector> unusedVectors = new HashMap<>();
@@ -201,20 +227,37 @@ public final class StreamedColumn implements CachedColumn {
       if (row < windowStart || row >= windowEnd) {
         int rowCount =
             row - windowEnd > MAX_SKIPPED_ROWS ? 0 : WINDOW_GROWTH * (windowEnd - windowStart);
+        ReadPriority priority = context.getPriority();
         windowStart = row;
         windowEnd =
             Math.min(endRow, row + Math.min(windowRowCount, Math.max(MIN_WINDOW_ROWS, rowCount)));
-        List<List<RowRange>> fileRows = new ArrayList<>(Collections.nCopies(file, List.of()));
-        fileRows.add(List.of(new RowRange(windowStart + fileRowOffset, windowEnd + fileRowOffset)));
         pendingWindow =
-            SourceRows.fetchRows(
-                segment, decoder.getStoredColumns(), fileRows, context.getPriority());
+            SourceRows.splitByPageBytes(
+                    List.of(new RowRange(windowStart + fileRowOffset, windowEnd + fileRowOffset)),
+                    MAX_FETCHED_BYTES,
+                    rows ->
+                        SourceRows.measureRows(
+                            segment,
+                            decoder.getStoredColumns(),
+                            SourceRows.selectFile(file, rows),
+                            priority))
+                .thenCompose(
+                    parts ->
+                        SourceRows.fetchRows(
+                            segment,
+                            decoder.getStoredColumns(),
+                            SourceRows.selectFile(file, parts.getFirst()),
+                            priority));
       }
     }
 
     void appendValue(int row, VectorBuilder values) {
       if (page == null || row < pageStart || row >= pageStart + page.size()) {
         page = decodePage(row);
+      }
+      readBytes += new VectorSlice(page, row - pageStart, row - pageStart + 1).countTextBytes();
+      if (readBytes > MAX_UNACCOUNTED_BYTES) {
+        context.setFetchedSize(0, HEAP_BYTES_PER_READ_BYTE * readBytes);
       }
       values.appendFrom(page, row - pageStart);
     }
@@ -251,27 +294,35 @@ public final class StreamedColumn implements CachedColumn {
       windowEnd = windowStart;
       pagesByFirstRow.clear();
       unusedVectors.clear();
+      setHeldBytes(0);
     }
 
     private ColumnVector decodePage(int row) {
-      requestWindow(row);
-      if (pendingWindow != null) {
+      for (requestWindow(row); pendingWindow != null; requestWindow(row)) {
         FetchedRows window = context.await(pendingWindow).getFirst();
         pendingWindow = null;
         context.recordMiss(window.getFetchedBytes());
+        windowBytes = window.getFetchedBytes() + window.getDictionaryBytes();
         pagesByFirstRow.clear();
-        int firstRow = windowStart;
-        for (FetchedRows part :
-            window.getFetchedBytes() == 0 ? List.of(window) : window.splitByPage()) {
-          pagesByFirstRow.put(firstRow, part);
-          firstRow += part.getRowCount();
+        windowEnd = windowStart;
+        for (FetchedRows part : SourceRows.splitByPage(window)) {
+          pagesByFirstRow.put(windowEnd, part);
+          windowEnd += part.getRowCount();
         }
       }
       Map.Entry<Integer, FetchedRows> entry = pagesByFirstRow.floorEntry(row);
       pageStart = entry.getKey();
       rowBudget -= entry.getValue().getRowCount();
       segment.getStreamedRowCount(column).addAndGet(entry.getValue().getRowCount());
-      return decoder.decodePage(entry.getValue(), column, unusedVectors);
+      ColumnVector values = decoder.decodePage(entry.getValue(), column, unusedVectors);
+      setHeldBytes(windowBytes + values.getSizeBytes());
+      return values;
+    }
+
+    private void setHeldBytes(long bytes) {
+      totalHeldBytes += bytes - heldBytes;
+      heldBytes = bytes;
+      reader.setStreamedBytes(column, totalHeldBytes);
     }
   }
 }

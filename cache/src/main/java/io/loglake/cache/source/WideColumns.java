@@ -12,6 +12,7 @@ import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.BytesVector;
+import io.loglake.format.DataFileReader;
 import io.loglake.format.DensePage;
 import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
@@ -30,6 +31,9 @@ public final class WideColumns {
 
   /** Enough rows to fill a dictionary, if a quarter of them have a new value. */
   private static final int SAMPLE_ROWS = 1 << 18;
+
+  /** Stored text of over half this size also fills a dictionary. */
+  private static final long MAX_SAMPLE_BYTES = 32 << 20;
 
   private WideColumns() {}
 
@@ -88,18 +92,23 @@ public final class WideColumns {
                   .getTable()
                   .getReaders()
                   .openReader(file)
-                  .thenCompose(
-                      reader ->
-                          reader.fetchRows(
-                              List.of(column),
-                              List.of(new RowRange(0, rowCount)),
-                              ReadPriority.SCAN))),
+                  .thenCompose(reader -> fetchSample(reader, List.of(column), rowCount))),
           codec,
           encoder);
     }
     if (!codec.hasWidth()) {
       codec.setWideBytesPerRow(0);
     }
+  }
+
+  /** Fetches the first {@code rowCount} rows, or fewer if their pages exceed the limit. */
+  private static CompletableFuture<FetchedRows> fetchSample(
+      DataFileReader reader, List<Column> columns, int rowCount) {
+    return SourceRows.splitByPageBytes(
+            List.of(new RowRange(0, rowCount)),
+            MAX_SAMPLE_BYTES,
+            rows -> reader.measureFetch(columns, rows, ReadPriority.SCAN))
+        .thenCompose(parts -> reader.fetchRows(columns, parts.getFirst(), ReadPriority.SCAN));
   }
 
   private static void samplePages(FetchedRows rows, ColumnCodec codec, DictionaryEncoder encoder) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import io.loglake.cache.SegmentReader;
 import io.loglake.core.LogLakeException;
-import io.loglake.testing.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -92,7 +91,6 @@ class BlockCacheTest {
   }
 
   @Test
-  @ExpectedFailure(value = "CH18", message = "[resident bytes beside unreferenced blocks]")
   void evictsUnreferencedBlocksBeforeReadersExceedTheResidentTarget() {
     long targetBytes = 256 << 20;
     List<Block> pinnedBlocks = new ArrayList<>();

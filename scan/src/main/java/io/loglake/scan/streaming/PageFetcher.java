@@ -1,6 +1,8 @@
 package io.loglake.scan.streaming;
 
 import io.loglake.cache.source.FileReaders;
+import io.loglake.cache.source.SourceRows;
+import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -8,6 +10,7 @@ import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.format.DataFileReader;
+import io.loglake.format.FetchSize;
 import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
 import java.util.ArrayDeque;
@@ -16,6 +19,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches the compressed pages of a slice, file by file, with bounded read-ahead. */
@@ -135,31 +139,52 @@ final class PageFetcher implements AutoCloseable {
                   reader.restrictToSubstrings(
                       ranges, text.column(), text.substrings(), ReadPriority.SCAN));
     }
+    Function<List<RowRange>, CompletableFuture<FetchSize>> measurer =
+        ranges -> reader.measureFetch(storedColumns, ranges, FileReaders.INDEX_PRIORITY);
     return rows.thenCompose(
         ranges ->
-            reader
-                .measureFetch(storedColumns, ranges, FileReaders.INDEX_PRIORITY)
-                .thenApply(
-                    size -> partitionRows(reader, ranges, maxRowCount, size.dictionaryBytes())));
+            measurer
+                .apply(ranges)
+                .thenCompose(
+                    size ->
+                        partitionRows(ranges, maxRowCount, size, measurer)
+                            .thenApply(
+                                parts ->
+                                    parts.stream()
+                                        .map(
+                                            part ->
+                                                new Request(reader, part, size.dictionaryBytes()))
+                                        .toList())));
   }
 
-  private static List<Request> partitionRows(
-      DataFileReader reader, List<RowRange> ranges, int maxRowCount, long dictionaryBytes) {
-    List<Request> requests = new ArrayList<>();
+  /** Parts of {@code maxRowCount} rows are divided again if their rows are far above the mean. */
+  private static CompletableFuture<List<List<RowRange>>> partitionRows(
+      List<RowRange> ranges,
+      int maxRowCount,
+      FetchSize totalSize,
+      Function<List<RowRange>, CompletableFuture<FetchSize>> measurer) {
+    List<List<RowRange>> parts = new ArrayList<>();
     int remainingCount = 0;
     for (RowRange range : ranges) {
       for (int start = range.start(); start < range.end(); ) {
         if (remainingCount == 0) {
-          requests.add(new Request(reader, new ArrayList<>(), dictionaryBytes));
+          parts.add(new ArrayList<>());
           remainingCount = maxRowCount;
         }
         int rowCount = Math.min(remainingCount, range.end() - start);
-        requests.getLast().rows.add(new RowRange(start, start + rowCount));
+        parts.getLast().add(new RowRange(start, start + rowCount));
         start += rowCount;
         remainingCount -= rowCount;
       }
     }
-    return requests;
+    long maxBytes = 2 * MAX_REQUEST_BYTES;
+    return totalSize.pageBytes() <= maxBytes
+        ? CompletableFuture.completedFuture(parts)
+        : Futures.collectResults(
+                parts.stream()
+                    .map(part -> SourceRows.splitByPageBytes(part, maxBytes, measurer))
+                    .toList())
+            .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
   }
 
   @Override

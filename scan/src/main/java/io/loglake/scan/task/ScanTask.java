@@ -362,6 +362,11 @@ public final class ScanTask implements ReadContext {
   }
 
   @Override
+  public void addBatchBytes(long bytes) {
+    context.addBatchBytes(bytes);
+  }
+
+  @Override
   public CpuAccount getCpuAccount() {
     return context.getCpuAccount();
   }
