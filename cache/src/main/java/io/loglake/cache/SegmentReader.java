@@ -327,6 +327,20 @@ public final class SegmentReader implements AutoCloseable {
     return segment.getFiles().stream().mapToInt(DataFile::widestColumnBytes).max().orElse(0);
   }
 
+  /**
+   * Estimates the bytes a row of {@code columnCount} columns together, if few repeat or compress.
+   */
+  public long estimateRowBytes(int columnCount) {
+    return segment.getFiles().stream()
+        .mapToLong(
+            file ->
+                Math.min(
+                    (long) columnCount * file.widestColumnBytes(),
+                    file.sizeBytes() / Math.max(1, file.rowCount())))
+        .max()
+        .orElse(0);
+  }
+
   @Override
   public void close() {
     blocks.values().forEach(Block::release);

@@ -3,6 +3,7 @@ package io.loglake.scan;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.engine.Engine;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.PlanSource;
 import io.loglake.scan.aggregate.AggregatePath;
@@ -11,6 +12,7 @@ import io.loglake.scan.ordered.OrderedPath;
 import io.loglake.scan.rows.RowPath;
 import io.loglake.scan.streaming.PathSelector;
 import io.loglake.scan.streaming.StreamingPath;
+import io.loglake.scan.streaming.StreamingPolicy;
 import io.loglake.scan.task.ScanScope;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +49,17 @@ record ShardSource(ScanScope scope, PathSelector selector, boolean usesKeyOrder)
   /** A funnel runs in bounded memory only directly over its scan, so its cohorts become filters. */
   private @Nullable BatchStream tryOpenStreamed(StreamingPath path, PlanNode node) {
     BatchStream rows = path.tryOpen();
-    return rows == null && FunnelPath.matches(node) ? CohortPath.tryOpen(this, node) : rows;
+    if (rows == null) {
+      return FunnelPath.matches(node) ? CohortPath.tryOpen(this, node) : null;
+    }
+    return new CacheFallbackStream(
+        path,
+        rows,
+        () ->
+            Engine.execute(
+                node,
+                new ShardSource(scope, new PathSelector(StreamingPolicy.NEVER), usesKeyOrder),
+                scope.context()));
   }
 
   private @Nullable BatchStream tryOpenCached(PlanNode node) {

@@ -16,16 +16,18 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.Plans.Measure;
 import io.loglake.scan.streaming.StreamingPolicy;
-import io.loglake.testing.ExpectedFailure;
 import io.loglake.workload.EventBatchBuilder;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventSchema;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -165,7 +167,6 @@ class UnreachableFilesTest {
   }
 
   @Test
-  @ExpectedFailure(value = "CH16", message = "No replica is reachable")
   void answersAStreamedScanFromTheCacheWhileItsFileIsUnreachable() {
     appendRows(20);
     PlanNode plan =
@@ -187,6 +188,34 @@ class UnreachableFilesTest {
                             StreamingPolicy.ALWAYS))
                     .hasSameElementsAs(expected))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void selectsTheCacheForTheNextAttemptOfAStreamedScanThatFailedAfterItsFirstRows() {
+    IntStream.range(0, 12).forEach(_ -> appendRows(2));
+    table.getSnapshot().files().forEach(file -> compactFiles(List.of(file), 1));
+    PlanNode plan =
+        Plans.aggregate(
+            plans.scan(List.of(plans.compare("page", "<>", "absent"))),
+            List.of(),
+            List.of(Measure.of("count")));
+    List<List<Object>> expected = table.execute(plan, table.getSnapshot(), WHOLE_TABLE);
+    table.store.unreachablePaths.add(
+        Collections.max(
+                table.getSnapshot().files(),
+                Comparator.comparingLong(file -> file.times().maxMillis()))
+            .path());
+    Supplier<List<List<Object>>> attempt =
+        () ->
+            table.execute(
+                plan,
+                table.getSnapshot(),
+                WHOLE_TABLE,
+                new SimpleQueryContext(),
+                StreamingPolicy.ALWAYS);
+
+    assertThatThrownBy(attempt::get).hasMessageContaining("No replica");
+    assertThat(attempt.get()).isEqualTo(expected);
   }
 
   private DataFile compactFiles(List<DataFile> inputs, int level) {

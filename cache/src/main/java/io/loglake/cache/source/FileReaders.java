@@ -1,6 +1,7 @@
 package io.loglake.cache.source;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import io.loglake.cache.dictionary.CacheWeights;
@@ -29,6 +30,11 @@ public final class FileReaders {
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
+  /** Covers the further attempts of a query whose streamed read has failed. */
+  private static final Duration UNREACHABLE_TIMEOUT = Duration.ofMinutes(1);
+
+  private final Cache<String, Boolean> unreachablePaths =
+      Caffeine.newBuilder().expireAfterWrite(UNREACHABLE_TIMEOUT).build();
   private final ObjectStore store;
   private final long heapBytes;
   private final AsyncCache<String, OpenFile> openFiles;
@@ -94,6 +100,7 @@ public final class FileReaders {
 
   /** Weighs the readers again; they grow as they read indexes and pages. */
   public void updateWeights() {
+    unreachablePaths.cleanUp();
     openFiles.asMap().keySet().forEach(this::updateWeight);
     dictionaries.setLimitBytes(
         Math.max(heapBytes / 2, heapBytes - CacheWeights.getWeight(openFiles.synchronous())));
@@ -106,6 +113,20 @@ public final class FileReaders {
             > 1.25 * policy.eviction().orElseThrow().weightOf(path).orElse(Integer.MAX_VALUE)) {
       openFiles.synchronous().asMap().replace(path, file, file);
     }
+  }
+
+  /** Notes for a while that no replica of {@code file} has answered. */
+  public void recordUnreachableFile(DataFile file) {
+    unreachablePaths.put(file.path(), true);
+  }
+
+  public boolean isUnreachable(DataFile file) {
+    return unreachablePaths.getIfPresent(file.path()) != null;
+  }
+
+  /** May be true for a short time after the last {@link #isUnreachable} file has expired. */
+  public boolean hasUnreachableFiles() {
+    return unreachablePaths.estimatedSize() > 0;
   }
 
   public boolean isLocal(DataFile file) {

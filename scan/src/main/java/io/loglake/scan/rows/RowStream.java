@@ -45,6 +45,9 @@ public final class RowStream implements BatchStream {
   /** The next shard is opened before pages arrive if fewer row ranges than this are pending. */
   private static final int MAX_PENDING_RANGES = 32;
 
+  /** The estimated size of one read from pages, and the real size that ends a series of them. */
+  private static final long MAX_HELD_BYTES = 8 << 20;
+
   private final ScanTask task;
   private final BatchMemory batchMemory;
   private final List<Column> outputColumns;
@@ -52,7 +55,7 @@ public final class RowStream implements BatchStream {
   private final boolean expectsFewRows;
 
   /** Batches whose pages are being fetched, so that a lookup waits for all segments at once. */
-  private final List<Supplier<Batch>> pendingBatches = new ArrayList<>();
+  private final Deque<Supplier<Batch>> pendingBatches = new ArrayDeque<>();
 
   private final List<PendingValues> pendingReads = new ArrayList<>();
   private final Deque<Batch> readyBatches = new ArrayDeque<>();
@@ -140,8 +143,14 @@ public final class RowStream implements BatchStream {
             && pendingRowCount < BATCH_ROWS
             && pendingRangeCount < MAX_PENDING_RANGES;
     if (!pendingBatches.isEmpty() && !canFetchMore) {
-      pendingBatches.forEach(batch -> addBatch(batch.get()));
-      clearPendingBatches();
+      for (long readyBytes = 0; !pendingBatches.isEmpty() && readyBytes < MAX_HELD_BYTES; ) {
+        Batch batch = pendingBatches.remove().get();
+        readyBytes += batch.rowCount() > 0 ? batch.getSizeBytes() : 0;
+        addBatch(batch);
+      }
+      if (pendingBatches.isEmpty()) {
+        clearPendingBatches();
+      }
       return true;
     }
     closeShard();
@@ -267,6 +276,9 @@ public final class RowStream implements BatchStream {
     /** The parts of the collected rows that have yet to be read. */
     private final Deque<RowRanges> unreadParts = new ArrayDeque<>();
 
+    /** The columns of {@link #unreadParts} that are read from the files' pages. */
+    private List<Column> fetchedColumns = List.of();
+
     ShardCursor(Shard shard) {
       this.shard = task.openShard(shard, expectsFewRows ? List.of() : allColumns);
       filter = task.createFilter(shard);
@@ -292,7 +304,6 @@ public final class RowStream implements BatchStream {
         if (ranges.getCount() > 0) {
           requestRows(
               new Rows(reader, ranges),
-              remainingConditions,
               isFirstBatch
                   && nextRun == reader.getRuns().getRunCount()
                   && ranges.getRowCount() * rowWeight <= 2 * BATCH_ROWS
@@ -300,7 +311,12 @@ public final class RowStream implements BatchStream {
         }
       }
       if (!unreadParts.isEmpty()) {
-        addBatch(filterRows(new Rows(reader, unreadParts.remove()), remainingConditions));
+        Rows rows = new Rows(reader, unreadParts.remove());
+        if (fetchedColumns.isEmpty()) {
+          addBatch(filterRows(rows, remainingConditions));
+        } else {
+          fetchRows(rows, remainingConditions);
+        }
       }
       if (unreadParts.isEmpty() && nextRun == reader.getRuns().getRunCount()) {
         reader.close();
@@ -310,7 +326,7 @@ public final class RowStream implements BatchStream {
       return true;
     }
 
-    private void requestRows(Rows rows, List<Condition> conditions, boolean mayReadPages) {
+    private void requestRows(Rows rows, boolean mayReadPages) {
       List<Column> missing =
           mayReadPages
               ? allColumns.stream().filter(column -> !rows.reader.isQuickToRead(column)).toList()
@@ -322,13 +338,43 @@ public final class RowStream implements BatchStream {
                   (long) rows.rowCount * rowWeight,
                   rows.reader.estimateWideTextBytes(rows.ranges) / ROW_BYTES);
       if (missing.isEmpty() || weightedRowCount > 2 * BATCH_ROWS) {
+        fetchedColumns = List.of();
         unreadParts.addAll(rows.reader.splitByTextBytes(rows.ranges, allColumns));
         return;
       }
+      fetchedColumns = missing;
+      int maxRowCount =
+          Math.clamp(
+              MAX_HELD_BYTES / Math.max(1, rows.reader.estimateRowBytes(missing.size())),
+              1,
+              rows.rowCount);
+      for (RowRanges part : rows.reader.splitByTextBytes(rows.ranges, listCachedColumns())) {
+        for (int start = 0; start < part.getRowCount(); start += maxRowCount) {
+          int[] positions =
+              IntStream.range(start, Math.min(part.getRowCount(), start + maxRowCount)).toArray();
+          unreadParts.add(
+              positions.length == part.getRowCount()
+                  ? part
+                  : part.selectRows(positions, positions.length));
+        }
+      }
+    }
+
+    private List<Column> listCachedColumns() {
+      return allColumns.stream().filter(column -> !fetchedColumns.contains(column)).toList();
+    }
+
+    /** Starts to read the {@link #fetchedColumns} of {@code rows}, and reads the others. */
+    private void fetchRows(Rows rows, List<Condition> conditions) {
+      List<Column> missing = fetchedColumns;
       PendingValues pages = rows.reader.fetchValues(missing, rows.ranges);
       pendingReads.add(pages);
-      rows.readBatch(allColumns.stream().filter(column -> !missing.contains(column)).toList());
-      pendingRowCount += (int) weightedRowCount;
+      long sizeBytes =
+          rows.readBatch(listCachedColumns()).getSizeBytes()
+              + Math.max(
+                  rows.rowCount * rows.reader.estimateRowBytes(missing.size()),
+                  rows.reader.estimateWideTextBytes(rows.ranges));
+      pendingRowCount += (int) Math.max((long) rows.rowCount * rowWeight, sizeBytes / ROW_BYTES);
       pendingRangeCount += rows.ranges.getCount();
       pendingBatches.add(
           () -> {

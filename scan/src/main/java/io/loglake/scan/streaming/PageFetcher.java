@@ -2,7 +2,9 @@ package io.loglake.scan.streaming;
 
 import io.loglake.cache.source.FileReaders;
 import io.loglake.cache.source.SourceRows;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -88,12 +90,11 @@ final class PageFetcher implements AutoCloseable {
   private void sendRequests() {
     while (responses.size() < READ_AHEAD_COUNT) {
       while (indexReads.size() < READ_AHEAD_COUNT && files.hasNext()) {
+        DataFile file = files.next();
         indexReads.add(
-            scan.scope
-                .table()
-                .getReaders()
-                .openReader(files.next())
-                .thenCompose(this::planRequests));
+            recordFailure(
+                file,
+                scan.scope.table().getReaders().openReader(file).thenCompose(this::planRequests)));
       }
       if (unsentRequests.peek() instanceof Request request) {
         if (request.dictionaryBytes > MAX_READ_AHEAD_DICTIONARY_BYTES
@@ -103,8 +104,10 @@ final class PageFetcher implements AutoCloseable {
         }
         unsentRequests.remove();
         responses.add(
-            request.reader.fetchRows(
-                listColumns(request.reader.getFile()), request.rows, ReadPriority.SCAN));
+            recordFailure(
+                request.reader.getFile(),
+                request.reader.fetchRows(
+                    listColumns(request.reader.getFile()), request.rows, ReadPriority.SCAN)));
         responseFiles.add(request.reader.getFile());
       } else if (indexReads.isEmpty()) {
         return;
@@ -112,6 +115,19 @@ final class PageFetcher implements AutoCloseable {
         unsentRequests.addAll(context.await(indexReads.remove()));
       }
     }
+  }
+
+  /**
+   * Lets the next attempt of the scan read the rows of an unreachable {@code file} from the cache.
+   */
+  private <T> CompletableFuture<T> recordFailure(DataFile file, CompletableFuture<T> read) {
+    return read.whenComplete(
+        (_, failure) -> {
+          if (failure != null
+              && LogLakeException.from(failure).getErrorCode() == ErrorCode.UNAVAILABLE) {
+            scan.scope.table().getReaders().recordUnreachableFile(file);
+          }
+        });
   }
 
   /** Always has the bucket key, because a file may lack all other columns. */

@@ -1,6 +1,9 @@
 package io.loglake.scan.streaming;
 
+import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.source.FileReaders;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
@@ -71,6 +74,30 @@ final class PageScan {
                             new ShardSlice(
                                 new Shard(range, shard.stripeIndex(), shard.stripeCount()), times)))
         .toList();
+  }
+
+  /** Returns whether one of the files was lately unreachable, and the cache may have its rows. */
+  boolean needsCachedRows() {
+    FileReaders readers = scope.table().getReaders();
+    return readers.hasUnreachableFiles()
+        && scope.shards().stream()
+            .anyMatch(
+                shard ->
+                    scope.snapshot().findFiles(shard.buckets(), times).stream()
+                        .filter(readers::isUnreachable)
+                        .anyMatch(file -> mayBeCached(shard, file)));
+  }
+
+  /** A view lacks a file for which it has the cached inputs of its compaction. */
+  private boolean mayBeCached(Shard shard, DataFile file) {
+    return scope
+        .table()
+        .getView(scope.snapshot(), shard)
+        .getFileSetsSince(times.minMillis())
+        .stream()
+        .filter(set -> set.getFiles().contains(file))
+        .flatMap(set -> set.getSegments().stream())
+        .allMatch(segment -> segment.getBlocks().contains(BlockKey.Structure.RUNS));
   }
 
   /** Returns the output of the pipeline for a {@code slice} within one of {@link #listSlices}. */

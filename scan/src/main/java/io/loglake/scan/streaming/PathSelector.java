@@ -143,6 +143,7 @@ public final class PathSelector {
 
   private boolean shouldStream(PageScan scan) {
     return !scan.isLookup
+        && !scan.needsCachedRows()
         && (policy == StreamingPolicy.ALWAYS || (isStreamingCheaper(scan) && !hasFileIndex(scan)));
   }
 

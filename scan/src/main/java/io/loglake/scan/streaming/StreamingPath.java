@@ -58,6 +58,11 @@ public final class StreamingPath {
         : null;
   }
 
+  /** Returns whether a file of the scan was lately unreachable, and the cache may have its rows. */
+  public boolean needsCachedRows() {
+    return scan.needsCachedRows();
+  }
+
   /** Returns null unless the state of {@code aggregate} grows with the number of keys. */
   private @Nullable BatchStream tryOpenAggregate(PlanNode.Aggregate aggregate) {
     Set<Integer> keyColumns = scan.findOutputs(PageScan.KEY_INDEX);
