@@ -66,7 +66,7 @@ class ScatteredRowsTest {
     TableSchema schema = createSchema(40);
     Plans plans = new Plans(schema);
     PlanNode plan = plans.scan(List.of(plans.compare("user_id", "=", 0L)));
-    try (TestTable table = createTable(schema, createRows(schema, 1000, 1, 600))) {
+    try (TestTable table = createTable(schema, createCompressibleRows(schema))) {
       SimpleQueryContext context = new SimpleQueryContext(8 << 20);
 
       assertThatThrownBy(() -> table.execute(plan, table.getSnapshot(), ONE_SHARD, context))
@@ -78,11 +78,23 @@ class ScatteredRowsTest {
   }
 
   @Test
-  void reservesCopiesOfOnlyOneColumn() {
+  void readsManyColumnsInPartsThatFitASmallLimit() {
     TableSchema schema = createSchema(40);
     Plans plans = new Plans(schema);
     PlanNode plan = plans.scan(List.of(plans.compare("user_id", "=", 0L)));
     try (TestTable table = createTable(schema, createRows(schema, 1000, 1, 600))) {
+      assertThat(
+              table.execute(plan, table.getSnapshot(), ONE_SHARD, new SimpleQueryContext(8 << 20)))
+          .hasSize(1000);
+    }
+  }
+
+  @Test
+  void reservesCopiesOfOnlyOneColumn() {
+    TableSchema schema = createSchema(40);
+    Plans plans = new Plans(schema);
+    PlanNode plan = plans.scan(List.of(plans.compare("user_id", "=", 0L)));
+    try (TestTable table = createTable(schema, createCompressibleRows(schema))) {
       assertThat(
               table.execute(plan, table.getSnapshot(), ONE_SHARD, new SimpleQueryContext(32 << 20)))
           .hasSize(1000);
@@ -136,6 +148,20 @@ class ScatteredRowsTest {
             index ->
                 columns.add(new Column(16 + 3 * index, "text" + index, DataType.VARCHAR, true)));
     return TestTable.createSchema(columns, List.of());
+  }
+
+  /** Returns 1,000 rows of one user with distinct texts of 800 bytes, whose file is small. */
+  private static Batch createCompressibleRows(TableSchema schema) {
+    List<DataType> types = schema.columns().stream().map(Column::type).toList();
+    return Vectors.createBatch(
+        types,
+        Vectors.toRows(types, createRows(schema, 1000, 1, 6)).stream()
+            .map(
+                row ->
+                    row.stream()
+                        .map(value -> value instanceof String text ? text.repeat(100) : value)
+                        .toList())
+            .toList());
   }
 
   private static Batch createRows(

@@ -229,18 +229,7 @@ public final class FixedColumn implements CachedColumn {
   public ColumnVector readValues(RowRanges ranges) {
     int rowCount = ranges.getRowCount();
     if (isCoded) {
-      int[] codes = new int[rowCount];
-      for (int range = 0, position = 0;
-          position < rowCount;
-          position += ranges.getLength(range++)) {
-        readCodes(
-            ranges.getRun(range),
-            ranges.getOffset(range),
-            ranges.getLength(range),
-            codes,
-            position);
-      }
-      return dictionary.decodeCodes(codes, rowCount);
+      return dictionary.decodeCodes(readRangeCodes(ranges), rowCount);
     }
     long[] values = new long[rowCount];
     for (int range = 0, position = 0; position < rowCount; position += ranges.getLength(range++)) {
@@ -248,6 +237,23 @@ public final class FixedColumn implements CachedColumn {
           ranges.getRun(range), ranges.getOffset(range), ranges.getLength(range), values, position);
     }
     return decodeStored(values);
+  }
+
+  @Override
+  public long measureTextBytes(RowRanges ranges) {
+    return isCoded
+        ? dictionary.measureCopiedText(ranges.getRowCount(), () -> readRangeCodes(ranges))
+        : 0;
+  }
+
+  private int[] readRangeCodes(RowRanges ranges) {
+    int rowCount = ranges.getRowCount();
+    int[] codes = new int[rowCount];
+    for (int range = 0, position = 0; position < rowCount; position += ranges.getLength(range++)) {
+      readCodes(
+          ranges.getRun(range), ranges.getOffset(range), ranges.getLength(range), codes, position);
+    }
+    return codes;
   }
 
   /** Returns the values of the stored integers {@code values}, which it overwrites. */

@@ -7,12 +7,15 @@ import io.loglake.core.vector.ColumnVector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 
 /** A {@link ValueTable} of up to 2 GiB of byte strings. */
 final class TextTable extends ValueTable {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private volatile int maxValueBytes;
 
   TextTable(LongConsumer sizeListener) {
     super(sizeListener);
@@ -69,7 +72,29 @@ final class TextTable extends ValueTable {
     NativeMemory.setBytes(
         values.getAddress() + start, text.bytes(), text.offsets()[position], length);
     NativeMemory.setInt(directory.getAddress(), size + 1, start + length);
+    if (length > maxValueBytes) {
+      maxValueBytes = length;
+    }
     return true;
+  }
+
+  int getMaxValueBytes() {
+    return maxValueBytes;
+  }
+
+  /** Returns the length of the values of {@code codes}, of which adjacent equal ones count once. */
+  long measureValues(int[] codes) {
+    return runShared(
+        () -> {
+          long sizeBytes = 0;
+          for (int index = 0; index < codes.length; index++) {
+            if (index == 0 || codes[index] != codes[index - 1]) {
+              int code = Objects.checkIndex(codes[index], size + 1);
+              sizeBytes += getEnd(code) - getEnd(code - 1);
+            }
+          }
+          return sizeBytes;
+        });
   }
 
   @Override

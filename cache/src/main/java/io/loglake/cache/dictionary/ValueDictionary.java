@@ -41,6 +41,8 @@ public final class ValueDictionary {
 
   private static final int MAX_HEAP_COPY_BYTES = 1 << 20;
 
+  private static final int MAX_UNMEASURED_VALUE_BYTES = 256;
+
   private final Object id = new Object();
   private final DataType type;
   private final DictionaryBudget budget;
@@ -155,6 +157,19 @@ public final class ValueDictionary {
     }
     return new DictionaryVector(
         codes, (BytesVector) table.decodeCodes(entryCodes, entryCount), count);
+  }
+
+  /**
+   * Returns at least the text that {@link #decodeCodes} copies for {@code rowCount} rows. Reads
+   * their {@code codes} only if some value is long.
+   */
+  public long measureCopiedText(int rowCount, Supplier<int[]> codes) {
+    if (hasHeapCopy || !(table instanceof TextTable text)) {
+      return 0;
+    }
+    return text.getMaxValueBytes() <= MAX_UNMEASURED_VALUE_BYTES
+        ? (long) rowCount * text.getMaxValueBytes()
+        : text.measureValues(codes.get());
   }
 
   /** Frees the memory. Decoding a code fails from now on. */

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class ExpressionReader {
+  /** A kernel reserves the batch of only one column. The engine divides batches by all of them. */
+  private static final long MAX_HELD_INPUT_BYTES = 8 << 20;
+
   private final List<Column> columns;
   private final Expression expression;
   private final Function<Batch, ColumnVector> evaluator;
@@ -104,8 +107,15 @@ public final class ExpressionReader {
 
   public ColumnVector readValues(RangeBatch batch) {
     List<ColumnVector> vectors = new ArrayList<>();
+    long sizeBytes = 0;
     for (ColumnReader input : inputs) {
+      if (sizeBytes > MAX_HELD_INPUT_BYTES) {
+        throw new KernelDeclinedException(
+            Counter.DECLINED_MEMORY,
+            "the inputs of an expression exceed one batch: sizeBytes=" + sizeBytes);
+      }
       vectors.add(input.readValues(batch));
+      sizeBytes += vectors.getLast().getSizeBytes();
     }
     return isColumn() ? vectors.getFirst() : evaluator.apply(new Batch(vectors, batch.count));
   }
