@@ -20,4 +20,8 @@ A view now omits only the compactions whose inputs it cannot use.
 
 **Cost.** A footer read for each new file after a failed read. A view may be built in several attempts.
 
-**Not changed.** A streamed scan reads the files and not the cache, so it still needs a replica of each. The rows of the set in the fourth cause are still loaded again from the outputs.
+**Streamed scans** read the files and not the cache, and so failed too. A node now notes for a minute which files such a scan could not reach, and does not
+stream a scan that has one whose rows are cached. A scan without output starts again on the cache at once; any other in the query's next attempt.
+A query has three attempts, so it can still fail once if each finds new unreachable files in other shards. `UnreachableFilesTest` has both cases; neither was run on a real cluster.
+
+**Not changed.** The rows of the set in the fourth cause are still loaded again from the outputs.

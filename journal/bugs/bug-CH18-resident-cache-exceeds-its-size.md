@@ -7,6 +7,10 @@
 **Cause.** At the configured size, an allocation evicts only down to the protected 70% of the tier, and then grows up to the native limit, although no query references those blocks.
 With 200 MiB of referenced blocks and a size of 256 MiB, 364 MiB are resident. That this explains all of the benchmark's excess is an inference: it was not run again.
 
-**Fix.** None yet. [A hard limit](../design/cache-of-a-long-table.md) would fail queries, and evicting the protected blocks would slow scans of the last day.
+**Fix.** At the configured size, an allocation evicts the protected blocks too, and grows beyond that size only if queries reference every block.
+[A hard limit](../design/cache-of-a-long-table.md) was rejected again, because it would fail queries that answer now.
 
-**Test.** `BlockCacheTest.evictsUnreferencedBlocksBeforeReadersExceedTheResidentTarget`, expected to fail.
+**Cost.** With a fixed `cache.memory_size`, scans that reference over about 40% of it displace the last day's blocks, which are then read again.
+The default size is not affected. The benchmark was not run again.
+
+**Test.** `BlockCacheTest.evictsUnreferencedBlocksBeforeReadersExceedTheResidentTarget`.

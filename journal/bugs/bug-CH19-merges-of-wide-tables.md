@@ -19,4 +19,7 @@ which later merges join.
 
 **Remainder.** A task holds a decoded page of each input, up to 3 MiB for each of 128, which the format bounds but nothing reserves.
 
+**Temporary files.** Those of a merge in two passes are never committed, so they become orphans after `catalog.upload_timeout`, 20 minutes. By reading, that is harmless:
+a task times out after 15 minutes, a missing file fails its read, and a job compares row counts and checksums before it commits. With a shorter setting, such a merge fails and keeps its inputs.
+
 **Retest** (independent model tester, memory). Merges of 1,500 sparse columns and a split of 45 days finished.

@@ -23,8 +23,11 @@ replaces a test that expected an uncapped width, which would have divided its fi
 **Its cost.** The disk cache starts cold once. A first lookup in a file whose width times row count passes 1 GiB loads the row order
 of its whole shard; not measured.
 
-**Open.** Files of 48cf409 record only their mean width until they are merged. One with under 1 GiB of text, most of it in a few
-adjacent rows, cannot be told from an ordinary file without reading its index before its segments are defined.
+**Third fix.** Files of 48cf409 record only their mean width until they are merged, so their segments cannot be cut well. Reads now use the
+stored sizes of the pages, which every file's index has. A load whose pages exceed its reservation by 8 MiB fetches them in windows, twice for text.
+Streamed scans, streamed columns and the sample of a column's width divide their requests likewise. A streamed column that copies over 16 MiB
+for one batch reserves it, and so answers or fails with `53200` or `53000`. `KernelFallbackTest.dividesAWideRunInAFileThatRecordsItsMeanWidth`
+shows a lookup and a streamed scan. No file of 48cf409 was read on a real node.
 
 **Retest** (independent model tester, query memory). Maps of 80,000 keys, bucket and partition keys of 300 KB, 640 KB texts and a repeated 6 KB map
 value were ingested and read correctly with compaction running; one wide row still ends a query node in a row source or a window function (N66).
