@@ -197,7 +197,7 @@ public final class MemoryPool {
    */
   public final class BatchReservation implements AutoCloseable {
     /** Covers a growing buffer, its final copy and the unused rest of their heap regions. */
-    private static final long HEAP_BYTES_PER_BYTE = 3;
+    public static final long HEAP_BYTES_PER_BYTE = 3;
 
     private static final long MAX_SMALL_BYTES = 1 << 20;
 

@@ -1,6 +1,7 @@
 package io.loglake.query.worker;
 
 import io.loglake.core.CpuAccount;
+import io.loglake.engine.memory.MemoryPool;
 import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.memory.Spiller;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * The context of a task for one thread at a time. It measures CPU time and yields to the scheduler.
  */
 final class DriverContext implements QueryContext, CpuAccount {
+  /** About the size of a full output buffer, whose reservation bounds the number of idle tasks. */
+  private static final long MAX_UNRESERVED_IDLE_BYTES = 2 * OutputBuffer.PAGE_BYTES;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /**
@@ -185,14 +189,26 @@ final class DriverContext implements QueryContext, CpuAccount {
     return schedule.getPriority().getQueue();
   }
 
-  /** Waits until the consumer of the task's output has made room. */
+  /**
+   * Waits until the consumer of the task's output has made room. Throws if the node has no memory
+   * for what the driver holds meanwhile.
+   */
   void awaitConsumer(CompletableFuture<Boolean> hasCapacity) {
     if (!hasCapacity.isDone()) {
       leavePass();
       schedule.leaveBacklog();
       finishSlice();
       // The full output buffer is reserved, and a stalled client must not delay other drivers.
-      suspend(false, 0, () -> account.await(hasCapacity));
+      // What the driver holds no longer grows, so it is reserved at its own size.
+      long bytes =
+          Math.max(0, batchBytes.get() - MAX_UNRESERVED_IDLE_BYTES)
+              / MemoryPool.BatchReservation.HEAP_BYTES_PER_BYTE;
+      account.addBatchBytes(bytes);
+      try {
+        suspend(false, 0, () -> account.await(hasCapacity));
+      } finally {
+        account.addBatchBytes(-bytes);
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.loglake.query.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.engine.memory.MemoryPool;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,6 +37,42 @@ class DriverContextTest {
       unstartedDrivers.await();
     }
     assertThat(maxBatchCount.get()).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void reservesLargeBatchesWhileItWaitsForTheConsumer() throws InterruptedException {
+    MemoryPool pool = new MemoryPool(1 << 30, Long.MAX_VALUE);
+    CompletableFuture<Boolean> hasCapacity = new CompletableFuture<>();
+    long idleBytes;
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      SchedulingPolicy.TaskSchedule schedule =
+          new SchedulingPolicy(1, threads, threads, () -> false, System::nanoTime, () -> 0)
+              .openSchedule("user", System.nanoTime(), 0, false, CostHistory.CostClass.UNKNOWN);
+      DriverContext context =
+          new DriverContext(
+              new QueryAccount(
+                  pool.createQueryOwner("query", MemoryPool.Priority.SCAN, Long.MAX_VALUE)),
+              schedule,
+              0);
+      CountDownLatch hasCore = new CountDownLatch(1);
+      schedule
+          .getScheduler()
+          .submit(
+              schedule.getPriority(),
+              () -> {
+                context.startStep(null);
+                context.addBatchBytes(100 << 20);
+                // The only core is free for this task once the driver waits.
+                schedule.getScheduler().submit(schedule.getPriority(), hasCore::countDown);
+                context.awaitConsumer(hasCapacity);
+              });
+      hasCore.await();
+      idleBytes = pool.getReservedBytes();
+      hasCapacity.complete(true);
+    }
+    assertThat(idleBytes).isBetween(90L << 20, 100L << 20);
+    assertThat(pool.getReservedBytes()).isZero();
   }
 
   /** Computes batches of two time slices until all drivers have started. */
