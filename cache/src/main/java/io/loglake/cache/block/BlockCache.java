@@ -579,12 +579,12 @@ public final class BlockCache implements AutoCloseable {
     long sharedBytes =
         victims.stream()
             .filter(Victim::isInSharedScan)
-            .mapToLong(victim -> victim.entry().sizeBytes)
+            .mapToLong(victim -> victim.entry().sizeBytes + ENTRY_OVERHEAD_BYTES)
             .sum();
     excessBytes =
         Math.clamp(
             sharedBytes - (long) (MAX_SHARED_SCAN_SHARE * memory.capacityBytes), 0, reserveBytes);
-    evictVictims(victims, EVICTION_TARGET * (memory.capacityBytes + excessBytes), cleanup);
+    evictVictims(victims, EVICTION_TARGET * memory.capacityBytes + excessBytes, cleanup);
   }
 
   private void evictVictims(List<Victim> victims, double targetBytes, List<Runnable> cleanup) {
