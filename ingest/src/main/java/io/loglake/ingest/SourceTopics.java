@@ -165,8 +165,11 @@ public final class SourceTopics implements AutoCloseable {
     return KafkaSecurity.createClientProperties(settings, getBootstrapServers());
   }
 
-  /** Creates the table's topic unless it exists. LogLake trims only the topics it creates. */
-  public void createTopicIfMissing(TableDefinition table) {
+  /**
+   * Creates the table's topic unless it exists, and returns false if it did exist. LogLake trims
+   * only the topics it creates.
+   */
+  public boolean createTopicIfMissing(TableDefinition table) {
     String name = getTopicName(table);
     if (name.isEmpty()) {
       throw new LogLakeException(
@@ -177,7 +180,7 @@ public final class SourceTopics implements AutoCloseable {
     Optional<Topic> existing = findTopic(name);
     if (existing.isPresent()) {
       completeCreation(existing.get());
-      return;
+      return false;
     }
     waitForRegisteredCluster();
     int replicaCount = Math.min(MAX_REPLICA_COUNT, countBrokers(name));
@@ -186,6 +189,7 @@ public final class SourceTopics implements AutoCloseable {
     options.put("min.insync.replicas", Integer.toString(Math.min(2, replicaCount)));
     NewTopic topic = new NewTopic(name, partitionCount, (short) replicaCount).configs(options);
     ownership.beginCreation(name);
+    boolean isCreated = true;
     try {
       retryReplicaPlacement(
           () ->
@@ -211,9 +215,12 @@ public final class SourceTopics implements AutoCloseable {
         throw exception;
       }
       // An attempt that timed out may have created the topic.
-      waitForPartitions(name, 1).ifPresent(this::completeCreation);
+      existing = waitForPartitions(name, 1);
+      existing.ifPresent(this::completeCreation);
+      isCreated = existing.filter(this::isOwnedTopic).isPresent();
     }
     waitForPartitions(name, 1).ifPresent(this::waitForLeaders);
+    return isCreated;
   }
 
   /**
@@ -321,7 +328,12 @@ public final class SourceTopics implements AutoCloseable {
 
   public Topic getOrCreateTopic(TableDefinition table) {
     createTopicIfMissing(table);
-    return findTopic(getTopicName(table))
+    return waitForTopic(table);
+  }
+
+  /** Returns the table's topic, which must exist. */
+  Topic waitForTopic(TableDefinition table) {
+    return waitForPartitions(getTopicName(table), 1)
         .orElseThrow(
             () ->
                 new LogLakeException(

@@ -1,5 +1,6 @@
 package io.loglake.ingest;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.TopicStart;
 import io.loglake.core.ErrorCode;
@@ -13,8 +14,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,13 @@ final class StartOffsets {
   private static final Duration MAX_START_DELAY = Duration.ofSeconds(5);
 
   private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Excludes {@code endMillis}. */
+  private record TimeRange(long startMillis, long endMillis) {
+    long getMiddleMillis() {
+      return (startMillis + endMillis) / 2;
+    }
+  }
 
   private StartOffsets() {}
 
@@ -56,7 +67,7 @@ final class StartOffsets {
           case TopicStart.Earliest _, TopicStart.AtOffsets _ -> earliest;
           case TopicStart.Latest _ -> latest;
           case TopicStart.AtTime(Instant time) ->
-              findOffsetsAtTime(topics, topic, Math.max(0, time.toEpochMilli()), latest);
+              findOffsetsAtTime(topics, topic, Math.max(0, time.toEpochMilli()), earliest, latest);
         };
     Map<Integer, Long> offsets = new HashMap<>();
     for (int partition = 0; partition < topic.partitionCount(); partition++) {
@@ -93,25 +104,29 @@ final class StartOffsets {
    * among records with their producers' times. The search then continues in the log.
    */
   private static List<Long> findOffsetsAtTime(
-      SourceTopics topics, SourceTopics.Topic topic, long timeMillis, List<Long> endOffsets) {
-    List<Long> found = listAllOffsets(topics, topic, OffsetSpec.forTimestamp(timeMillis));
+      SourceTopics topics,
+      SourceTopics.Topic topic,
+      long timeMillis,
+      List<Long> earliestOffsets,
+      List<Long> endOffsets) {
+    long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
+    List<Long> found =
+        findLowerBounds(topics, topic, timeMillis, earliestOffsets, endOffsets, deadlineNanos);
     List<Long> stableOffsets =
         requireAllOffsets(
             topic, topics.getOffsets().listOffsets(topic, OffsetSpec.latest(), OFFSET_TIMEOUT));
-    long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
     List<Long> offsets = new ArrayList<>();
     try (LogReader reader = topics.openReader(topic, OFFSET_TIMEOUT);
         BatchDecoder decoder = new BatchDecoder()) {
       for (int partition = 0; partition < found.size(); partition++) {
         long endOffset = endOffsets.get(partition);
-        // Kafka answers -1 for a time after the last record.
-        long offset = found.get(partition) < 0 ? endOffset : found.get(partition);
+        long offset = found.get(partition);
         List<Long> matches = new ArrayList<>();
         while (offset < endOffset && matches.isEmpty()) {
           if (System.nanoTime() - deadlineNanos >= 0) {
             throw new LogLakeException(
                 ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                "The first record at kafka_start was not found among the transactions of topic %s within %d s; state offsets instead: partition=%d, searchedOffset=%d"
+                "The first record at kafka_start was not found in topic %s within %d s; state offsets instead: partition=%d, searchedOffset=%d"
                     .formatted(topic.name(), SEARCH_TIMEOUT.toSeconds(), partition, offset));
           }
           long firstOffset = offset;
@@ -139,6 +154,72 @@ final class StartOffsets {
       }
     }
     return offsets;
+  }
+
+  /**
+   * Returns for each partition an offset below which no record has {@code timeMillis} or a later
+   * timestamp. Kafka searches only the first segment that ever held such a record. It answers -1 if
+   * that record was deleted or compacted, as it does for a time after the last record. The offset
+   * of any earlier time is a bound too, so the latest time that has one is found by bisection.
+   */
+  private static List<Long> findLowerBounds(
+      SourceTopics topics,
+      SourceTopics.Topic topic,
+      long timeMillis,
+      List<Long> earliestOffsets,
+      List<Long> endOffsets,
+      long deadlineNanos) {
+    List<Long> found = listAllOffsets(topics, topic, OffsetSpec.forTimestamp(timeMillis));
+    List<Long> bounds = new ArrayList<>();
+    Map<Integer, TimeRange> rangesByPartition = new HashMap<>();
+    for (int partition = 0; partition < found.size(); partition++) {
+      bounds.add(Math.max(found.get(partition), earliestOffsets.get(partition)));
+      if (found.get(partition) < 0 && bounds.getLast() < endOffsets.get(partition)) {
+        rangesByPartition.put(partition, new TimeRange(0, timeMillis));
+      }
+    }
+    listMaxTimestamps(topics, topic, rangesByPartition.keySet())
+        .forEach(
+            (partition, latest) -> {
+              if (latest.offset() >= 0 && latest.timestamp() < timeMillis) {
+                bounds.set(partition, endOffsets.get(partition));
+                rangesByPartition.remove(partition);
+              }
+            });
+    while (!rangesByPartition.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      Map<Integer, OffsetSpec> request =
+          Maps.transformValues(
+              rangesByPartition, range -> OffsetSpec.forTimestamp(range.getMiddleMillis()));
+      var responses = topics.getOffsets().searchTimestamps(topic.name(), request, OFFSET_TIMEOUT);
+      rangesByPartition.replaceAll(
+          (partition, range) -> {
+            if (responses.get(partition) instanceof ListOffsetsResultInfo response
+                && response.offset() >= 0) {
+              bounds.set(partition, Math.max(bounds.get(partition), response.offset()));
+              return new TimeRange(
+                  Math.max(response.timestamp(), range.getMiddleMillis()) + 1, range.endMillis());
+            }
+            return new TimeRange(range.startMillis(), range.getMiddleMillis());
+          });
+      rangesByPartition.values().removeIf(range -> range.startMillis() >= range.endMillis());
+    }
+    return bounds;
+  }
+
+  /** An offset is -1 if Kafka does not find the record. Brokers before Kafka 3.0 tell none. */
+  private static Map<Integer, ListOffsetsResultInfo> listMaxTimestamps(
+      SourceTopics topics, SourceTopics.Topic topic, Set<Integer> partitions) {
+    try {
+      return topics
+          .getOffsets()
+          .searchTimestamps(
+              topic.name(), Maps.toMap(partitions, _ -> OffsetSpec.maxTimestamp()), OFFSET_TIMEOUT);
+    } catch (LogLakeException exception) {
+      if (exception.getCause() instanceof UnsupportedVersionException) {
+        return Map.of();
+      }
+      throw exception;
+    }
   }
 
   /** Returns the end of every partition, or throws {@code UNAVAILABLE}. */

@@ -60,15 +60,17 @@ public final class TopicLifecycle {
             ErrorCode.INVALID_PARAMETER_VALUE,
             "kafka_start has offsets, but topic %s does not exist".formatted(options.kafkaTopic()));
       }
-      topics.createTopicIfMissing(table);
-      InitialOffsets.addToBatch(
-          table,
-          batch,
-          topics
-              .findTopic(options.kafkaTopic())
-              .map(created -> new InitialOffsets(created.topicId(), Map.of(), created.name()))
-              .orElse(null));
-      return;
+      if (topics.createTopicIfMissing(table)) {
+        InitialOffsets.addToBatch(
+            table,
+            batch,
+            topics
+                .findTopic(options.kafkaTopic())
+                .map(created -> new InitialOffsets(created.topicId(), Map.of(), created.name()))
+                .orElse(null));
+        return;
+      }
+      topic = topics.waitForTopic(table);
     }
     if (!options.allowsCompactedTopic() && topics.isKnownToBeCompacted(topic)) {
       throw new LogLakeException(

@@ -56,7 +56,8 @@ public final class TopicOffsets {
       OffsetSpec specification,
       IsolationLevel isolation,
       Duration timeout) {
-    return extractOffsets(requestOffsets(topicName, partitions, specification, isolation, timeout));
+    return extractOffsets(
+        requestOffsets(topicName, Maps.toMap(partitions, _ -> specification), isolation, timeout));
   }
 
   /**
@@ -85,8 +86,7 @@ public final class TopicOffsets {
       var responses =
           requestOffsets(
               topic.name(),
-              partitions,
-              OffsetSpec.latest(),
+              Maps.toMap(partitions, _ -> OffsetSpec.latest()),
               IsolationLevel.READ_UNCOMMITTED,
               timeout);
       // A request fails at once if the broker that was asked for the leaders lacks the topic.
@@ -112,13 +112,25 @@ public final class TopicOffsets {
   }
 
   /**
+   * Like {@link #listUncommittedOffsets}, but with a specification for each partition, and with the
+   * timestamps of the offsets.
+   */
+  Map<Integer, ListOffsetsResultInfo> searchTimestamps(
+      String topicName, Map<Integer, OffsetSpec> specifications, Duration timeout) {
+    return requestOffsets(topicName, specifications, IsolationLevel.READ_UNCOMMITTED, timeout);
+  }
+
+  /**
    * Returns the last stable offset of each partition whose leader answers within {@code timeout}.
    */
   public Map<TopicPartition, Long> listStableOffsets(
       List<TopicPartition> partitions, Duration timeout) {
     return extractOffsets(
         requestOffsets(
-            partitions, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED, timeout, _ -> {}));
+            Maps.toMap(partitions, _ -> OffsetSpec.latest()),
+            IsolationLevel.READ_COMMITTED,
+            timeout,
+            _ -> {}));
   }
 
   /**
@@ -130,8 +142,11 @@ public final class TopicOffsets {
     Map<TopicPartition, Long> offsets =
         extractOffsets(
             requestOffsets(
-                sampledTopics.stream().flatMap(topic -> topic.listPartitions().stream()).toList(),
-                OffsetSpec.latest(),
+                Maps.toMap(
+                    sampledTopics.stream()
+                        .flatMap(topic -> topic.listPartitions().stream())
+                        .toList(),
+                    _ -> OffsetSpec.latest()),
                 IsolationLevel.READ_UNCOMMITTED,
                 timeout,
                 _ -> {}));
@@ -160,14 +175,16 @@ public final class TopicOffsets {
 
   private Map<Integer, ListOffsetsResultInfo> requestOffsets(
       String topicName,
-      List<Integer> partitions,
-      OffsetSpec specification,
+      Map<Integer, OffsetSpec> specifications,
       IsolationLevel isolation,
       Duration timeout) {
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    specifications.forEach(
+        (partition, specification) ->
+            request.put(new TopicPartition(topicName, partition), specification));
     Map<Integer, ListOffsetsResultInfo> offsets = new HashMap<>();
     requestOffsets(
-            partitions.stream().map(partition -> new TopicPartition(topicName, partition)).toList(),
-            specification,
+            request,
             isolation,
             timeout,
             exception -> {
@@ -179,13 +196,11 @@ public final class TopicOffsets {
 
   /** {@code errorHandler} receives the errors that a retry would repeat. */
   private Map<TopicPartition, ListOffsetsResultInfo> requestOffsets(
-      List<TopicPartition> partitions,
-      OffsetSpec specification,
+      Map<TopicPartition, OffsetSpec> specifications,
       IsolationLevel isolation,
       Duration timeout,
       Consumer<LogLakeException> errorHandler) {
-    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-    partitions.forEach(partition -> request.put(partition, specification));
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>(specifications);
     Map<TopicPartition, ListOffsetsResultInfo> offsets = new HashMap<>();
     for (int timeoutMillis : SourceTopics.splitTimeout(timeout.toMillis())) {
       if (request.isEmpty()) {

@@ -3,6 +3,7 @@ package io.loglake.writer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -191,11 +193,42 @@ class TableStartTest {
     cluster.assertIds("aborted", LongStream.of(2));
   }
 
-  @Test
-  void startsAtTheLatestOffsetIfAStaleBrokerLacksTheTopic() {
-    cluster.createForeignTopic("stale", Map.of());
-    cluster.produceIds("stale", 1, 0, 2);
+  /** A record starts a segment if it is over an hour later than the first one of the last. */
+  @ParameterizedTest
+  @CsvSource({"4 0 6 8 10, 1, 2", "4 0 6 8 10, 2, 2", "12 0 0 0 14, 1, 4", "12 0 0 0 0, 1, 5"})
+  void startsInALaterSegmentIfTheFirstRecordOfThatTimeWasDeleted(
+      String recordHours, long logStartOffset, long expectedFirstId) {
+    String name = "deleted_" + logStartOffset + "_" + expectedFirstId;
+    cluster.createForeignTopic(name, Map.of("segment.ms", "3600000"));
+    Instant firstTime = Instant.now().minus(Duration.ofDays(1));
+    try (var producer = cluster.createProducer(Map.of())) {
+      int id = 0;
+      for (String hour : Splitter.on(' ').split(recordHours)) {
+        byte[] value = ("{\"id\":" + id++ + "}").getBytes(StandardCharsets.UTF_8);
+        long timeMillis = firstTime.plus(Duration.ofHours(Long.parseLong(hour))).toEpochMilli();
+        Futures.await(producer.send(new ProducerRecord<>(name, 0, timeMillis, null, value)));
+      }
+    }
+    cluster.topics.deleteRecords(
+        cluster.topics.findTopic(name).orElseThrow(), Map.of(0, logStartOffset));
+    createTable(name, Map.of("kafka_start", firstTime.plus(Duration.ofHours(2)).toString()));
+    cluster.produceIds(name, 1, 5, 6);
+
+    cluster.startWriter("a");
+
+    cluster.assertIds(name, LongStream.range(expectedFirstId, 6));
+  }
+
+  /** Without the Create permission, the controller does not report the topic either. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void startsAtTheLatestOffsetIfAStaleBrokerLacksTheTopic(boolean isReportedByController) {
+    String name = "stale_" + isReportedByController;
+    cluster.createForeignTopic(name, Map.of());
+    cluster.produceIds(name, 1, 0, 2);
     var missing = cluster.topics.getAdmin().describeTopics(List.of("missing"));
+    var refused =
+        cluster.topics.getAdmin().createTopics(List.of(new NewTopic("invalid name", 1, (short) 1)));
     AtomicBoolean isFirstCall = new AtomicBoolean(true);
     try (SourceTopics stale =
         new SourceTopics(
@@ -204,7 +237,11 @@ class TableStartTest {
             properties ->
                 WriterTest.intercept(
                     Admin.class,
-                    Admin.create(properties),
+                    WriterTest.intercept(
+                        Admin.class,
+                        Admin.create(properties),
+                        "createTopics",
+                        (call, _) -> isReportedByController ? call.call() : refused),
                     "describeTopics",
                     (call, _) -> isFirstCall.getAndSet(false) ? missing : call.call()))) {
       cluster.catalog.changeDefinitions(
@@ -212,14 +249,14 @@ class TableStartTest {
               addCreation(
                   new TopicLifecycle(cluster.catalog, stale),
                   batch,
-                  "stale",
+                  name,
                   Map.of("kafka_start", "latest")));
     }
-    cluster.produceIds("stale", 1, 2, 4);
+    cluster.produceIds(name, 1, 2, 4);
 
     cluster.startWriter("a");
 
-    cluster.assertIds("stale", LongStream.range(2, 4));
+    cluster.assertIds(name, LongStream.range(2, 4));
   }
 
   @Test
