@@ -7,6 +7,7 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.rpc.RpcClient;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -119,14 +120,59 @@ class PeerClocksTest {
         .isEqualTo(50_000);
   }
 
+  @Test
+  void clusterClockIgnoresABackwardStepBetweenSamplesAndWhileNoPeerAnswers() {
+    Map<String, Long> millisByAddress =
+        new HashMap<>(Map.of("127.0.0.1:1", 900_000L, "127.0.0.2:1", 900_000L));
+    try (ClusterClock clock = createClusterClock(millisByAddress)) {
+      clock.updateOffset();
+
+      millisByAddress.put("127.0.0.1:1", 0L);
+      assertThat(clock.millis()).isGreaterThanOrEqualTo(900_000);
+      millisByAddress.put("127.0.0.2:1", NO_ANSWER);
+      clock.updateOffset();
+      assertThat(clock.millis()).isGreaterThanOrEqualTo(900_000);
+    }
+  }
+
+  @Test
+  void clusterClockIgnoresTheCorrectionOfAFastLocalClock() {
+    Map<String, Long> millisByAddress =
+        new HashMap<>(
+            Map.of("127.0.0.1:1", 1_500_000L, "127.0.0.2:1", 900_000L, "127.0.0.3:1", 900_000L));
+    try (ClusterClock clock = createClusterClock(millisByAddress)) {
+      clock.updateOffset();
+
+      millisByAddress.put("127.0.0.1:1", 900_000L);
+
+      assertThat(clock.millis()).isEqualTo(900_000);
+    }
+  }
+
+  @Test
+  void clusterClockOfTheOnlyNodeFollowsItsCorrection() {
+    Map<String, Long> millisByAddress = new HashMap<>(Map.of("127.0.0.1:1", 900_000L));
+    try (ClusterClock clock = createClusterClock(millisByAddress)) {
+      clock.updateOffset();
+      millisByAddress.put("127.0.0.1:1", 100L);
+
+      clock.updateOffset();
+
+      assertThat(clock.millis()).isEqualTo(100);
+    }
+  }
+
+  private static ClusterClock createClusterClock(Map<String, Long> millisByAddress) {
+    return new ClusterClock(
+        () -> Instant.ofEpochMilli(millisByAddress.getOrDefault("127.0.0.1:1", 0L)),
+        () -> 0,
+        createClient(millisByAddress),
+        "127.0.0.1:1",
+        () -> createNodes(millisByAddress));
+  }
+
   private static long readClusterMillis(Map<String, Long> millisByAddress) {
-    Instant localTime = Instant.ofEpochMilli(millisByAddress.getOrDefault("127.0.0.1:1", 0L));
-    try (var clock =
-        new ClusterClock(
-            () -> localTime,
-            createClient(millisByAddress),
-            "127.0.0.1:1",
-            () -> createNodes(millisByAddress))) {
+    try (ClusterClock clock = createClusterClock(millisByAddress)) {
       clock.updateOffset();
       return clock.millis();
     }
