@@ -50,6 +50,9 @@ final class Cursor {
   /** Where each broker last passed the check of {@link #fingerprint}. */
   private final Map<Integer, LogVersion> verifiedLogsByNodeId = new HashMap<>();
 
+  /** For each log that lacks {@link #lastEpoch}, the offset at which its next epoch starts. */
+  private final Map<LogVersion, Long> missingEpochEndOffsets = new HashMap<>();
+
   /** The leader epoch of the last fetch request, or -1. */
   int requestEpoch = -1;
 
@@ -129,8 +132,21 @@ final class Cursor {
         : new HeaderProbe.LastBatch(fingerprint, getLastFetchedEpoch());
   }
 
+  /** Records that the log of the last request lacks {@link #lastEpoch}. */
+  void recordMissingEpoch(long endOffset) {
+    missingEpochEndOffsets.put(new LogVersion(requestConnectionKey, requestEpoch), endOffset);
+  }
+
+  /** Returns null unless the log of the last request lacks {@link #lastEpoch}. */
+  @Nullable Long findMissingEpochEndOffset() {
+    return missingEpochEndOffsets.get(new LogVersion(requestConnectionKey, requestEpoch));
+  }
+
   /** A leader that is older than the last record is asked where its current epoch began. */
   int getLastFetchedEpoch() {
+    if (findMissingEpochEndOffset() != null) {
+      return -1;
+    }
     return requestEpoch >= 0 && requestEpoch < lastEpoch ? requestEpoch - 1 : lastEpoch;
   }
 
@@ -161,6 +177,7 @@ final class Cursor {
     FetchResult.SourceBatch batch = batches.getLast();
     recordSuccess();
     confirmation.replacePredecessor(batch.header());
+    missingEpochEndOffsets.clear();
     lastEpoch = batch.header().partitionLeaderEpoch();
     fingerprint = batch.createFingerprint();
     isAtBatchStart = true;

@@ -75,6 +75,7 @@ final class ReplicaProber {
           && headers.getFirst().nextOffset() == cursor.offset) {
         cursor.confirmation.addPredecessor(headers.getFirst().checksum());
       }
+      cursor.confirmation.recordProbedBatches(node.id(), headers);
       headers.stream()
           .takeWhile(header -> header.nextOffset() <= cursor.offset)
           .reduce((last, next) -> next.nextOffset() > last.nextOffset() ? next : last)
@@ -156,7 +157,7 @@ final class ReplicaProber {
           UnexpectedHeaders.confirmByProbes(
               cursor, node, batches, leaderEpoch, endOffset, allowsGaps);
     }
-    return batches;
+    return allowsGaps ? cursor.confirmation.hideRemovedTransactions(batches) : batches;
   }
 
   private static void acceptLastBatch(Cursor cursor, Node node, HeaderProbe.LastBatch probe) {
@@ -172,7 +173,19 @@ final class ReplicaProber {
       List<RecordBatch> headers) {
     long baseOffset = probe.fingerprint().baseOffset();
     if (FetchResponse.isDivergingEpoch(data)) {
-      failures.handleDivergence(cursor, node, data.divergingEpoch().endOffset());
+      long epochEndOffset = data.divergingEpoch().endOffset();
+      if (allowsGaps && epochEndOffset >= cursor.offset) {
+        // A replica that was built from a compacted log lacks the epochs that have no batch left.
+        cursor.recordMissingEpoch(epochEndOffset);
+        cursor.pendingProbe = cursor.createLastBatchProbe();
+      } else {
+        failures.handleDivergence(cursor, node, epochEndOffset);
+      }
+    } else if (cursor.findMissingEpochEndOffset() instanceof Long epochEndOffset
+        && (headers.isEmpty()
+            || headers.getFirst().baseOffset() < cursor.offset
+            || headers.getFirst().partitionLeaderEpoch() <= cursor.lastEpoch)) {
+      failures.handleDivergence(cursor, node, epochEndOffset);
     } else if (FetchResponse.recordsSize(data) == 0) {
       cursor.isLastBatchMissing = true;
     } else {

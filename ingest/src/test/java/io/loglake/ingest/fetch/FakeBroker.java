@@ -30,6 +30,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** Serves one topic over Kafka's protocol, from a log and metadata that the test sets. */
 final class FakeBroker implements AutoCloseable {
@@ -45,6 +46,9 @@ final class FakeBroker implements AutoCloseable {
 
   /** Whether responses have no records, as during a throttled read from tiered storage. */
   volatile boolean omitsRecords;
+
+  /** The answer to every fetch whose last fetched epoch follows the epoch of this value. */
+  volatile FetchResponseData.@Nullable EpochEndOffset divergingEpoch;
 
   volatile boolean refusesLogins;
   volatile int maxLoginCount = Integer.MAX_VALUE;
@@ -163,6 +167,9 @@ final class FakeBroker implements AutoCloseable {
       data.setErrorCode(Errors.FENCED_LEADER_EPOCH.code());
     } else if (partition.currentLeaderEpoch() > leaderEpoch) {
       data.setErrorCode(Errors.UNKNOWN_LEADER_EPOCH.code());
+    } else if (divergingEpoch instanceof FetchResponseData.EpochEndOffset diverging
+        && partition.lastFetchedEpoch() == diverging.epoch() + 1) {
+      data.setDivergingEpoch(diverging);
     } else if (offset < logStartOffset || offset > endOffset) {
       data.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
     } else {

@@ -1,0 +1,171 @@
+package io.loglake.ingest.fetch;
+
+import static io.loglake.ingest.fetch.BatchFetcherTest.parseLog;
+import static io.loglake.ingest.fetch.BatchFetcherTest.waitForResult;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.core.table.SourcePosition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MutableRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Replicas that were built from a log after log compaction had removed parts of it. */
+class CompactedReplicaTest {
+  private static final long PRODUCER_ID = 7;
+  private static final short PRODUCER_EPOCH = 0;
+
+  private final List<FakeBroker> brokers = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stopBrokers() throws IOException {
+    for (FakeBroker broker : brokers) {
+      broker.close();
+    }
+  }
+
+  /** One replica missed the marker that aborted the batches from offset 1 on. */
+  @ParameterizedTest
+  @CsvSource({
+    "0:a 8:T 9:commit, 0:a 1:X 8:T 9:commit",
+    "0:a 8:T 9:commit, 0:a 1:V 2:W 3:X 4:Y 5:Z 8:T 9:commit",
+    "0:a 1:X 8:T 9:commit, 0:a 8:T 9:commit"
+  })
+  void hidesATransactionalBatchThatAnotherReplicaHasRemoved(String leaderLog, String followerLog)
+      throws IOException {
+    startBroker(parseTransactions(leaderLog));
+    startBroker(parseTransactions(followerLog));
+
+    assertThat(fetchVisibleOffsets(new SourcePosition("", 0, -1))).containsExactly(0L, 8L);
+  }
+
+  /** The leader passes over batch X, whose base offset is corrupt. */
+  @ParameterizedTest
+  @CsvSource({"0:X", "2:X"})
+  void keepsATransactionalBatchWhoseBaseOffsetAnotherReplicaHasLowered(String corruptBatch)
+      throws IOException {
+    startBroker(parseTransactions("3:a " + corruptBatch + " 8:T 9:commit"));
+    startBroker(parseTransactions("3:a 4:X 8:T 9:commit"));
+    startBroker(parseTransactions("3:a 4:X 8:T 9:commit"));
+
+    assertThat(fetchVisibleOffsets(createPositionAfter("3:a", 0))).containsExactly(4L, 8L);
+  }
+
+  /** The last batch that was read, 2:c, has epoch 1. The replica knows only epochs 0 and 2. */
+  @ParameterizedTest
+  @CsvSource({
+    "5:z, 2, 5, false",
+    "5:z, 2, 2, true",
+    "5:z, 0, 6, true",
+    "2:z, 0, 3, true",
+    "2:c, 0, 3, true"
+  })
+  void continuesIfLogCompactionRemovedTheLastEpoch(
+      String nextBatch, int nextEpoch, long epochEndOffset, boolean isTruncated)
+      throws IOException {
+    List<RecordBatch> log = parseLog("0:a " + nextBatch);
+    ((MutableRecordBatch) log.getLast()).setPartitionLeaderEpoch(nextEpoch);
+    FakeBroker broker = startBroker(log);
+    broker.leaderEpoch = 2;
+    broker.divergingEpoch =
+        new FetchResponseData.EpochEndOffset().setEpoch(0).setEndOffset(epochEndOffset);
+
+    try (BatchFetcher fetcher = startFetcher(createPositionAfter("2:c", 1))) {
+      FetchResult result = waitForResult(fetcher, _ -> true);
+
+      if (isTruncated) {
+        assertThat(result).isEqualTo(new FetchResult.Diverged(0, epochEndOffset));
+      } else {
+        assertThat(result).isInstanceOf(FetchResult.Batches.class);
+      }
+    }
+  }
+
+  /** Reads up to offset 10. */
+  private List<Long> fetchVisibleOffsets(SourcePosition position) {
+    List<FetchResult.SourceBatch> batches = new ArrayList<>();
+    try (BatchFetcher fetcher = startFetcher(position)) {
+      waitForResult(
+          fetcher,
+          result ->
+              result instanceof FetchResult.Batches fetched
+                  && batches.addAll(fetched.batches())
+                  && batches.getLast().header().nextOffset() == 10);
+    }
+    return batches.stream()
+        .filter(FetchResult.SourceBatch::isVisible)
+        .map(batch -> batch.header().baseOffset())
+        .toList();
+  }
+
+  /** A batch is offset:value, and a value in upper case is transactional. */
+  private static List<RecordBatch> parseTransactions(String log) {
+    return Stream.of(log.split(" ")).map(CompactedReplicaTest::parseBatch).toList();
+  }
+
+  private static RecordBatch parseBatch(String batch) {
+    long offset = Character.digit(batch.charAt(0), 10);
+    char value = batch.charAt(2);
+    if (batch.endsWith("commit")) {
+      var marker = new EndTransactionMarker(ControlRecordType.COMMIT, 0);
+      return MemoryRecords.withEndTransactionMarker(
+              offset, 0, 0, PRODUCER_ID, PRODUCER_EPOCH, marker)
+          .firstBatch();
+    }
+    return Character.isUpperCase(value)
+        ? MemoryRecords.withTransactionalRecords(
+                offset,
+                Compression.NONE,
+                PRODUCER_ID,
+                PRODUCER_EPOCH,
+                0,
+                0,
+                new SimpleRecord(new byte[] {(byte) value}))
+            .firstBatch()
+        : parseLog(batch).getFirst();
+  }
+
+  private static SourcePosition createPositionAfter(String batch, int lastEpoch) {
+    RecordBatch header = parseBatch(batch);
+    return new SourcePosition(
+        "",
+        header.nextOffset(),
+        lastEpoch,
+        new FetchResult.SourceBatch(header, ByteBuffer.allocate(0), true).createFingerprint());
+  }
+
+  private FakeBroker startBroker(List<RecordBatch> log) throws IOException {
+    FakeBroker broker = new FakeBroker(brokers);
+    broker.log = log;
+    brokers.add(broker);
+    return broker;
+  }
+
+  private BatchFetcher startFetcher(SourcePosition position) {
+    var fetcher =
+        new BatchFetcher(
+            Map.of("bootstrap.servers", brokers.getFirst().getAddress()),
+            FakeBroker.TOPIC,
+            Uuid.ZERO_UUID,
+            true,
+            _ -> {},
+            () -> {});
+    fetcher.startPartition(0, position);
+    return fetcher;
+  }
+}
