@@ -5,6 +5,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.importer.parquet.HivePartitions;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -101,7 +102,7 @@ final class FileIdentities {
     for (String name : Sets.union(origin.values.keySet(), values.keySet())) {
       String originValue = origin.values.get(name);
       if (Objects.equals(originValue, values.get(name))
-          || (originValue == null && !origin.hasAllValues)) {
+          || (originValue == null && !origin.hasAllValues && !isInTypedPath(name, file))) {
         continue;
       }
       boolean isInBoth = originValue != null && values.containsKey(name);
@@ -118,6 +119,11 @@ final class FileIdentities {
       }
     }
     return relation;
+  }
+
+  /** A repeated command names no directory that the stored path of its first run lacks. */
+  private static boolean isInTypedPath(String name, ImportFile file) {
+    return HivePartitions.parseNames(Path.of(file.getInput().getName())).containsKey(name);
   }
 
   private boolean fillsColumn(String name) {

@@ -30,6 +30,7 @@ import java.util.ConcurrentModificationException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -399,19 +400,25 @@ final class ImportHistory {
   }
 
   /**
-   * Earlier versions stored only the key, so it is tried with fewer directories. They also ignored
-   * the directories of a link's target.
+   * Earlier versions stored only the key, so it is tried with fewer directories, and with those in
+   * the stored names of files of the same size. They also ignored the directories of a link's
+   * target.
    */
   private List<Origin> listOrigins(ParquetImportFile file) {
     List<Origin> origins = new ArrayList<>(originsByDigest.get(file.getDigest()));
     SortedMap<String, String> ownValues = file.getInput().getDirectoryValues();
     SortedMap<String, String> linkValues =
         HivePartitions.parseNames(Path.of(file.getInput().getName()).toAbsolutePath());
-    for (Set<String> omittedNames :
-        Sets.powerSet(
-            ImmutableSet.copyOf(Iterables.limit(ownValues.keySet(), MAX_OPTIONAL_DIRECTORIES)))) {
-      SortedMap<String, String> values = new TreeMap<>(ownValues);
-      values.keySet().removeAll(omittedNames);
+    Set<SortedMap<String, String>> candidates = new LinkedHashSet<>();
+    addCandidates(candidates, ownValues, Map.of());
+    for (Entry entry :
+        entriesByByteCount.getOrDefault(file.describeContent(ownValues).byteCount(), List.of())) {
+      ImportState.Content content = entry.state().content();
+      if (content.digest() == null && content.recordCount() == file.getRecordCount()) {
+        addCandidates(candidates, ownValues, describeOrigin(content).values());
+      }
+    }
+    for (SortedMap<String, String> values : candidates) {
       if (knownEntries.get(formatKey(file.getDigest(), values, 0)) instanceof Entry entry
           && entry.state().content().digest() == null) {
         origins.add(
@@ -426,6 +433,22 @@ final class ImportHistory {
     return origins;
   }
 
+  /** Adds {@code storedValues}, which may be of a relative path, with each subset of the others. */
+  private static void addCandidates(
+      Set<SortedMap<String, String>> candidates,
+      SortedMap<String, String> ownValues,
+      Map<String, String> storedValues) {
+    Set<String> optionalNames = Sets.difference(ownValues.keySet(), storedValues.keySet());
+    for (Set<String> omittedNames :
+        Sets.powerSet(
+            ImmutableSet.copyOf(Iterables.limit(optionalNames, MAX_OPTIONAL_DIRECTORIES)))) {
+      SortedMap<String, String> values = new TreeMap<>(ownValues);
+      values.keySet().removeAll(omittedNames);
+      values.putAll(storedValues);
+      candidates.add(values);
+    }
+  }
+
   /**
    * Of a text file, earlier versions stored the path as it was typed, and keyed the bytes alone.
    */
@@ -437,7 +460,7 @@ final class ImportHistory {
     try {
       values = HivePartitions.parseNames(Path.of(content.fileName()));
     } catch (InvalidParquetException | InvalidPathException _) {
-      // Unknown directories match those of any file.
+      // The directories are unknown.
     }
     return new Origin(content.fileName(), new TreeMap<>(), values, false, content.recordCount());
   }

@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -183,12 +184,47 @@ class PartitionImportTest {
   @ParameterizedTest
   @ValueSource(strings = {"country=de/x.csv", "x.csv"})
   void recognizesATextFileThatAnEarlierVersionLoaded(String typedName) throws Exception {
-    Path file = writeFile("country=de/x.csv");
+    writeFile("country=de/x.csv");
+    // Like a path relative to country=de, the link names no partition directory.
+    Files.createSymbolicLink(directory.resolve("x.csv"), directory.resolve("country=de/x.csv"));
+    Path file = directory.resolve(typedName);
     storeEarlierState(hashFile(file), typedName, Files.size(file), 2);
 
     assertThat(importPaths(file)).isEqualTo(new Result(0, 0, 1));
     assertThat(importPaths(Files.writeString(file, "id\n1\n2\n"))).isEqualTo(new Result(1, 0, 1));
     assertThat(readRows()).containsExactly("[2, de]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id\n1\n", "id\n1\n2\n"})
+  void refusesAPartitionThatMayBeAFileThatAnEarlierVersionLoadedByItsName(String content)
+      throws Exception {
+    Path file = writeFile("country=de/x.csv");
+    storeEarlierState(hashFile(file), "x.csv", Files.size(file), 2);
+    Path other = Files.writeString(writeFile("country=fr/x.csv"), content);
+
+    assertThatThrownBy(() -> importPaths(other)).hasMessageContaining("may be a copy");
+    assertThat(readRows()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"country=de/run=1/x.parquet", "run=1/x.parquet"})
+  void comparesAParquetFileWithOneThatAnEarlierVersionLoadedFromOtherDirectories(String typedName)
+      throws Exception {
+    Path copy = writeFile("country=de/run=2/x.parquet");
+    storeEarlierState(
+        Hashing.sha256()
+            .newHasher()
+            .putBytes(hashFile(copy).asBytes())
+            .putBytes(Json.encode(new TreeMap<>(Map.of("country", "de", "run", "1"))))
+            .hash(),
+        typedName,
+        Files.size(copy),
+        0);
+
+    assertThatThrownBy(() -> importPaths(copy)).hasMessageContaining("may be a copy");
+    assertThat(importPaths(writeFile("country=de/x.parquet"))).isEqualTo(new Result(0, 0, 1));
+    assertThat(importPaths(writeFile("country=jp/run=2/x.parquet"))).isEqualTo(new Result(1, 0, 0));
   }
 
   @Test
