@@ -12,6 +12,7 @@ import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.importer.FileImporter.Result;
 import io.loglake.ingest.TableProperties;
+import io.loglake.testing.ExpectedFailure;
 import io.loglake.writer.TestCluster;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -225,6 +226,19 @@ class PartitionImportTest {
     assertThatThrownBy(() -> importPaths(copy)).hasMessageContaining("may be a copy");
     assertThat(importPaths(writeFile("country=de/x.parquet"))).isEqualTo(new Result(0, 0, 1));
     assertThat(importPaths(writeFile("country=jp/run=2/x.parquet"))).isEqualTo(new Result(1, 0, 0));
+  }
+
+  /** The link stands for a path that is typed inside country=fr. */
+  @Test
+  @ExpectedFailure(value = "N424", message = "rows of the other partition")
+  void loadsAnotherPartitionWithThePathThatAnEarlierVersionStored() throws Exception {
+    Path file = writeFile("country=de/x.csv");
+    Path link = Files.createSymbolicLink(directory.resolve("x.csv"), writeFile("country=fr/x.csv"));
+    storeEarlierState(hashFile(file), link.toString(), Files.size(file), 2);
+
+    importPaths(link);
+
+    assertThat(readRows()).as("rows of the other partition").containsExactly("[1, fr]");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static io.loglake.ingest.fetch.BatchFetcherTest.waitForResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.table.SourcePosition;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,6 +54,18 @@ class CompactedReplicaTest {
     startBroker(parseTransactions(followerLog));
 
     assertThat(fetchVisibleOffsets(new SourcePosition("", 0, -1))).containsExactly(0L, 8L);
+  }
+
+  /** The leader's first response has no gap, so no follower is asked. */
+  @Test
+  @ExpectedFailure(value = "N410", message = "visible offsets")
+  void hidesATransactionalBatchThatOnlyTheLeaderHas() throws IOException {
+    startBroker(parseTransactions("0:a 1:V 2:W 3:X 8:T 9:commit"));
+    startBroker(parseTransactions("0:a 8:T 9:commit"));
+
+    assertThat(fetchVisibleOffsets(new SourcePosition("", 0, -1)))
+        .as("visible offsets")
+        .containsExactly(0L, 8L);
   }
 
   /** The leader passes over batch X, whose base offset is corrupt. */
