@@ -10,6 +10,7 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
+import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.memory.BatchMemory;
 import io.loglake.engine.memory.QueryContext;
@@ -51,16 +52,22 @@ final class RejectedRecordStream implements BatchStream {
   private final Deque<PendingFile> pendingFiles = new ArrayDeque<>();
   private Iterator<FetchedRows> pages = Collections.emptyIterator();
   private String tableName = "";
+  private boolean hidesContent;
 
-  private record RejectedFile(String tableName, DataFile file) {
+  private record RejectedFile(String tableName, DataFile file, boolean hidesContent) {
     long getMaxPartBytes() {
       return Math.min(file.sizeBytes(), PAGE_BYTES);
     }
   }
 
+  /**
+   * With {@code isRestricted}, the reasons and payloads of a table with a dropped column are null,
+   * because they can hold its values.
+   */
   RejectedRecordStream(
       ObjectStore store,
       List<TableSnapshot> tables,
+      boolean isRestricted,
       List<Integer> columnIndexes,
       QueryContext context) {
     this.store = store;
@@ -80,7 +87,13 @@ final class RejectedRecordStream implements BatchStream {
             .flatMap(
                 table ->
                     table.getRejectedFiles().stream()
-                        .map(file -> new RejectedFile(table.getDefinition().name(), file)))
+                        .map(
+                            file ->
+                                new RejectedFile(
+                                    table.getDefinition().name(),
+                                    file,
+                                    isRestricted
+                                        && table.getDefinition().schema().hasDroppedColumn())))
             .iterator();
   }
 
@@ -162,6 +175,7 @@ final class RejectedRecordStream implements BatchStream {
         return null;
       }
       tableName = file.source.tableName();
+      hidesContent = file.source.hidesContent();
       pages = Futures.await(file.rows).splitByPage().iterator();
       if (!file.requestNextPart()) {
         pendingFiles.remove();
@@ -177,11 +191,16 @@ final class RejectedRecordStream implements BatchStream {
                             ? Vectors.createVector(
                                 DataType.VARCHAR,
                                 Collections.nCopies(page.getRowCount(), tableName))
-                            : page.decodeColumn(
-                                fetchedColumns.indexOf(STORED_COLUMNS.get(index - 1))))
+                            : decodeColumn(page, STORED_COLUMNS.get(index - 1)))
                 .toList(),
             page.getRowCount());
     outputMemory.setSize(batch.getSizeBytes());
     return batch;
+  }
+
+  private ColumnVector decodeColumn(FetchedRows page, Column column) {
+    return hidesContent && !column.isHidden()
+        ? Vectors.createVector(column.type(), Collections.nCopies(page.getRowCount(), null))
+        : page.decodeColumn(fetchedColumns.indexOf(column));
   }
 }

@@ -207,6 +207,7 @@ final class SystemTables {
                         environment.readRejectedRecordTables().stream()
                             .map(table -> ReplayCheck.requireComplete(environment, table))
                             .toList(),
+                        environment.getUser().isRestricted(),
                         indexes,
                         Cancellation.CONTEXT.get())));
   }

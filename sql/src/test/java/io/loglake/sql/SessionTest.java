@@ -269,6 +269,16 @@ final class SessionTest {
         .containsExactly("3|8");
     assertThat(fixture.queryRows("SELECT operation FROM system.snapshots ORDER BY snapshot_id"))
         .containsExactly("create", "append");
+
+    fixture.queryRows("CREATE USER ann PASSWORD 'secret' ROLE restricted");
+    fixture.queryRows("GRANT SELECT ON events TO ann");
+    SqlSession restricted = fixture.service.openSession("ann", Map.of());
+    String sql =
+        "SELECT count(source_offset), count(reason), count(payload) FROM system.rejected_records";
+    assertThat(SqlFixture.queryRows(restricted, sql)).containsExactly("1|1|1");
+    fixture.queryRows("ALTER TABLE events DROP COLUMN amount");
+    assertThat(SqlFixture.queryRows(restricted, sql)).containsExactly("1|0|0");
+    assertThat(fixture.queryRows(sql)).containsExactly("1|1|1");
   }
 
   @Test

@@ -34,6 +34,10 @@ public record TableSchema(
     return timeFieldId == Column.ARRIVAL_TIME.fieldId();
   }
 
+  public boolean hasDroppedColumn() {
+    return columns.stream().anyMatch(Column::isDropped);
+  }
+
   public int getColumnIndex(int fieldId) {
     for (int index = 0; index < columns.size(); index++) {
       if (columns.get(index).fieldId() == fieldId) {

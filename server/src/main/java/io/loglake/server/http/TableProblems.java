@@ -48,7 +48,7 @@ final class TableProblems {
                 .filter(
                     file ->
                         rejectsAllRecords(table.getRowCount(), commits, file.times().maxMillis()))
-                .map(this::describeRejection))
+                .map(file -> describeRejection(table, file)))
         .flatMap(Optional::stream)
         .reduce((first, second) -> first + "; " + second);
   }
@@ -85,8 +85,14 @@ final class TableProblems {
         || (hasEmptyCheckpoint && rejectedAtMillis > commits.getFirst().committedAtMillis());
   }
 
-  private String describeRejection(DataFile file) {
-    return "all recent records were rejected (see system.rejected_records): "
+  /** A reason can quote the value of a dropped column, which a restricted user must not see. */
+  private String describeRejection(TableSnapshot table, DataFile file) {
+    String problem = "all recent records were rejected (see system.rejected_records)";
+    if (table.getDefinition().schema().hasDroppedColumn()) {
+      return problem;
+    }
+    return problem
+        + ": "
         + reasons
             .readReason(file)
             .exceptionally(_ -> UNKNOWN_REASON)
