@@ -1,7 +1,9 @@
 package io.loglake.ingest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Maps;
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param startPositions the fingerprints of {@code startOffsets}
  * @param lacksEndOffsets whether Kafka did not report the end of some partition, which then has the
  *     table's committed offset
+ * @param committedName null unless the transaction of the drop renamed the table from this name
  */
 public record DroppedRecords(
     long tableId,
@@ -31,7 +34,8 @@ public record DroppedRecords(
     @Nullable Map<Integer, Long> observedOffsets,
     Map<Integer, SourcePosition> endPositions,
     Map<Integer, SourcePosition> startPositions,
-    boolean lacksEndOffsets) {
+    boolean lacksEndOffsets,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String committedName) {
   /** A value of an earlier version has no fingerprints. */
   public DroppedRecords {
     endPositions = removeReadSpans(Objects.requireNonNullElse(endPositions, Map.of()));
@@ -82,7 +86,8 @@ public record DroppedRecords(
    */
   Map<Integer, SourcePosition> getUnobservedPositions(Catalog catalog, TableDefinition table) {
     return Maps.filterEntries(
-        catalog.getFinalPositions(tableId, table.name(), topicId),
+        catalog.getFinalPositions(
+            tableId, Objects.requireNonNullElse(committedName, table.name()), topicId),
         position ->
             observedOffsets != null
                 && position.getValue().nextOffset()
@@ -90,10 +95,28 @@ public record DroppedRecords(
   }
 
   static VersionedProperty<DroppedRecords> openProperty(Catalog catalog, TableDefinition table) {
-    return new VersionedProperty<>(
-        catalog,
-        getKeyPrefix(SourceTopics.getTopicName(table)) + table.name(),
-        DroppedRecords.class);
+    return new VersionedProperty<>(catalog, getKey(table), DroppedRecords.class);
+  }
+
+  /** The copy is in {@code batch}, because {@code table} keeps its name if the batch fails. */
+  static void copyToNewName(
+      Catalog catalog, TableDefinition table, TableDefinition renamed, DefinitionBatch batch) {
+    if (openProperty(catalog, table).read().value() instanceof DroppedRecords dropped
+        && dropped.tableId == table.tableId()) {
+      batch.setProperty(
+          getKey(renamed),
+          VersionedProperty.encode(
+              new DroppedRecords(
+                  dropped.tableId,
+                  dropped.topicId,
+                  dropped.endOffsets,
+                  null,
+                  dropped.observedOffsets,
+                  dropped.endPositions,
+                  Map.of(),
+                  dropped.lacksEndOffsets,
+                  table.name())));
+    }
   }
 
   public static boolean hasDroppedTable(Catalog catalog, SourceTopics.Topic topic) {
@@ -103,6 +126,10 @@ public record DroppedRecords(
                 VersionedProperty.decode(property.value(), DroppedRecords.class)
                     .topicId()
                     .equals(topic.topicId()));
+  }
+
+  private static String getKey(TableDefinition table) {
+    return getKeyPrefix(SourceTopics.getTopicName(table)) + table.name();
   }
 
   private static String getKeyPrefix(String topicName) {

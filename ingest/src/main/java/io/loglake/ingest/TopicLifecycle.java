@@ -6,6 +6,7 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.TableDefinitions;
 import io.loglake.catalog.TableOptions;
+import io.loglake.catalog.TopicEnd;
 import io.loglake.catalog.TopicStart;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -42,12 +43,38 @@ public final class TopicLifecycle {
     this.topics = topics;
   }
 
-  /**
-   * Creates the topic of a new table, or checks that the existing one can deliver every record.
-   * Adds the table's {@link InitialOffsets} to {@code batch}.
-   */
+  /** Returns nothing unless {@code table} has {@code kafka_start = 'latest'}. */
+  public Optional<TopicEnd> resolveLatestStart(TableDefinition table) {
+    TableOptions options = TableOptions.parse(table);
+    if (!options.hasTopic() || !(options.start() instanceof TopicStart.Latest latest)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        topics
+            .findConfirmedTopic(options.kafkaTopic())
+            .map(
+                topic ->
+                    new TopicEnd(
+                        topic.topicId(),
+                        StartOffsets.resolveStart(topics, topic, latest).offsetsByPartition()))
+            .orElse(TopicEnd.MISSING));
+  }
+
   public void prepareCreate(
       TableDefinition table, DefinitionBatch batch, Consumer<String> noticeConsumer) {
+    prepareCreate(table, null, batch, noticeConsumer);
+  }
+
+  /**
+   * Creates the topic of a new table, or checks that the existing one can deliver every record.
+   * Adds the table's {@link InitialOffsets} to {@code batch}. {@code statementEnd} is an earlier
+   * result of {@link #resolveLatestStart}, if there is one.
+   */
+  public void prepareCreate(
+      TableDefinition table,
+      @Nullable TopicEnd statementEnd,
+      DefinitionBatch batch,
+      Consumer<String> noticeConsumer) {
     TableOptions options = TableOptions.parse(table);
     if (!options.hasTopic()) {
       return;
@@ -79,6 +106,8 @@ public final class TopicLifecycle {
               .formatted(topic.name()));
     }
     topics.completeCreation(topic);
+    TopicStart start =
+        statementEnd == null ? options.start() : statementEnd.toStart(topic.topicId());
     if (!(options.start() instanceof TopicStart.Latest) && topics.isOwnedTopic(topic)) {
       new TrimLock(catalog, topic.name()).addTableCreation(batch);
     }
@@ -99,7 +128,7 @@ public final class TopicLifecycle {
           "Topic %s holds records that may belong to a dropped table. To read them, add the table option kafka_start = 'earliest'; otherwise use 'latest', choose another kafka_topic or delete the topic"
               .formatted(topic.name()));
     }
-    if (options.start() instanceof TopicStart start && !(start instanceof TopicStart.Earliest)) {
+    if (start != null && !(start instanceof TopicStart.Earliest)) {
       Map<Integer, Long> offsets =
           StartOffsets.resolveStart(topics, topic, start).offsetsByPartition();
       InitialOffsets.addToBatch(
@@ -377,6 +406,31 @@ public final class TopicLifecycle {
     }
   }
 
+  /**
+   * Like {@link #prepareDrop(TableSnapshot)}, for a table that {@code batch} drops as {@code
+   * dropped}. If the batch has renamed it, it also stores the records under the last name.
+   */
+  public void prepareDrop(TableSnapshot table, TableDefinition dropped, DefinitionBatch batch) {
+    prepareDrop(table);
+    TableDefinition committed = table.getDefinition();
+    if (committed.name().equals(dropped.name())) {
+      return;
+    }
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      // The drop of such a table stores the same offsets, and would conflict with the batch.
+      if (snapshot.getTables().stream()
+          .map(TableSnapshot::getDefinition)
+          .anyMatch(
+              other ->
+                  other.name().equals(dropped.name())
+                      && SourceTopics.getTopicName(other).equals(SourceTopics.getTopicName(dropped))
+                      && batch.findTable(other.tableId()).isEmpty())) {
+        return;
+      }
+    }
+    DroppedRecords.copyToNewName(catalog, committed, dropped, batch);
+  }
+
   /** Reads the properties before Kafka, so that a slow statement cannot replace newer offsets. */
   private boolean tryPrepareDrop(TableSnapshot table) {
     TableDefinition definition = table.getDefinition();
@@ -475,6 +529,7 @@ public final class TopicLifecycle {
             observedOffsets,
             endPositions,
             startPositions,
-            lacksEndOffsets));
+            lacksEndOffsets,
+            null));
   }
 }

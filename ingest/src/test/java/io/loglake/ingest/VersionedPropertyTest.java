@@ -38,7 +38,8 @@ class VersionedPropertyTest {
             decodeVersion1(
                 "{'tableId':1,'topicId':'id','endOffsets':{'0':4}}", DroppedRecords.class))
         .isEqualTo(
-            new DroppedRecords(1, "id", Map.of(0, 4L), null, null, Map.of(), Map.of(), false));
+            new DroppedRecords(
+                1, "id", Map.of(0, 4L), null, null, Map.of(), Map.of(), false, null));
     assertThat(
             decodeVersion1(
                 "{'topicId':'id','offsetsByPartition':{'0':4},'topicName':'t'}",
@@ -93,7 +94,8 @@ class VersionedPropertyTest {
             Maps.transformValues(end, position -> position.nextOffset() - 100),
             end,
             start,
-            false);
+            false,
+            null);
     var property = new VersionedProperty<>(new LocalCatalog(), "key", DroppedRecords.class);
     assertThat(property.compareAndSet(0, records)).isTrue();
 

@@ -19,6 +19,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What table statements do with topics, and what they refuse. */
 class SourceTopicTest {
@@ -77,6 +79,58 @@ class SourceTopicTest {
 
     cluster.waitForRowCount("recreated", 2);
     assertThat(cluster.queryRows("SELECT id FROM recreated ORDER BY id")).containsExactly("4", "5");
+  }
+
+  @Test
+  void keepsDroppedRowsDroppedIfOneTransactionRenamesAndDrops() throws SQLException {
+    cluster.execute("CREATE TABLE first_name (id BIGINT) WITH (kafka_partitions = '1')");
+    cluster.produce("first_name", List.of("{\"id\":1}"));
+    cluster.execute("ALTER TABLE first_name RENAME TO last_name; DROP TABLE last_name");
+    cluster.produce("first_name", List.of("{\"id\":2}"));
+
+    cluster.execute("CREATE TABLE last_name (id BIGINT) WITH (kafka_topic = 'first_name')");
+
+    assertFinalIds("last_name", "2");
+    cluster.execute("CREATE TABLE other_name (id BIGINT) WITH (kafka_topic = 'first_name')");
+    cluster.execute(
+        "DROP TABLE last_name; ALTER TABLE other_name RENAME TO last_name; DROP TABLE last_name");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void startsAtTheEndThatTheStatementSawBeforeItsCommit(boolean hasTopic) throws SQLException {
+    String name = "uncommitted_" + hasTopic;
+    if (hasTopic) {
+      createTopic(name, Map.of());
+      cluster.produce(name, List.of("{\"id\":1}"));
+    }
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute("CREATE TABLE " + name + " (id BIGINT) WITH (kafka_start = 'latest')");
+      if (!hasTopic) {
+        createTopic(name, Map.of());
+      }
+      cluster.produce(name, List.of("{\"id\":2}"));
+      connection.commit();
+    }
+    cluster.produce(name, List.of("{\"id\":3}"));
+
+    assertFinalIds(name, "2", "3");
+  }
+
+  @Test
+  void refusesTheCommitIfRecordsAfterTheStatementWereDeleted() throws SQLException {
+    createTopic("overtaken", Map.of());
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute("CREATE TABLE overtaken (id BIGINT) WITH (kafka_start = 'latest')");
+      cluster.produce("overtaken", List.of("{\"id\":1}"));
+      deleteRecords("overtaken", 1);
+
+      assertThatThrownBy(connection::commit).hasMessageContaining("offset=0, earliestOffset=1");
+    }
   }
 
   @Test
@@ -218,6 +272,15 @@ class SourceTopicTest {
       assertThat(cluster.queryRows("SELECT min(id) FROM from_" + firstId))
           .containsExactly(Integer.toString(firstId));
     }
+  }
+
+  /** Waits for the last of {@code expectedIds}. */
+  private static void assertFinalIds(String table, String... expectedIds) throws SQLException {
+    String sql = "SELECT id FROM " + table + " ORDER BY id";
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> cluster.queryRows(sql).contains(expectedIds[expectedIds.length - 1]));
+    assertThat(cluster.queryRows(sql)).containsExactly(expectedIds);
   }
 
   private static void assertRefused(String sql, String expectedMessage) {

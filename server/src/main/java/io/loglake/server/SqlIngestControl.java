@@ -2,6 +2,7 @@ package io.loglake.server;
 
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.TopicEnd;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
@@ -13,7 +14,9 @@ import io.loglake.ingest.resume.IngestResumer;
 import io.loglake.sql.IngestControl;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the SQL layer access to ingest, on which it does not depend. */
 record SqlIngestControl(IngestAdmin admin, IngestResumer resumer, TopicLifecycle lifecycle)
@@ -53,9 +56,17 @@ record SqlIngestControl(IngestAdmin admin, IngestResumer resumer, TopicLifecycle
   }
 
   @Override
+  public Optional<TopicEnd> resolveLatestStart(TableDefinition table) {
+    return lifecycle.resolveLatestStart(table);
+  }
+
+  @Override
   public void prepareCreate(
-      TableDefinition table, DefinitionBatch batch, Consumer<String> noticeConsumer) {
-    lifecycle.prepareCreate(table, batch, noticeConsumer);
+      TableDefinition table,
+      @Nullable TopicEnd statementEnd,
+      DefinitionBatch batch,
+      Consumer<String> noticeConsumer) {
+    lifecycle.prepareCreate(table, statementEnd, batch, noticeConsumer);
   }
 
   @Override
@@ -74,7 +85,7 @@ record SqlIngestControl(IngestAdmin admin, IngestResumer resumer, TopicLifecycle
   }
 
   @Override
-  public void prepareDrop(TableSnapshot table) {
-    lifecycle.prepareDrop(table);
+  public void prepareDrop(TableSnapshot table, TableDefinition dropped, DefinitionBatch batch) {
+    lifecycle.prepareDrop(table, dropped, batch);
   }
 }

@@ -7,6 +7,7 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.DefinitionKind;
 import io.loglake.catalog.TableOptions;
+import io.loglake.catalog.TopicEnd;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
@@ -22,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Executes the statements that change tables, views, users and grants. */
 final class DefinitionExecutor {
@@ -39,12 +41,16 @@ final class DefinitionExecutor {
    *
    * @param targetIds identify what the statement bound; see {@link DefinitionTargets}
    * @param reservedTableId the id of the table that the statement creates
+   * @param topicEnd where that table starts, if it has {@code kafka_start = 'latest'}
    */
   record PendingDefinition(
-      Command.Definition command, Set<String> targetIds, OptionalLong reservedTableId)
+      Command.Definition command,
+      Set<String> targetIds,
+      OptionalLong reservedTableId,
+      @Nullable TopicEnd topicEnd)
       implements PendingChanges.Entry {
     PendingDefinition(Command.Definition command) {
-      this(command, Set.of(), OptionalLong.empty());
+      this(command, Set.of(), OptionalLong.empty(), null);
     }
   }
 
@@ -123,7 +129,13 @@ final class DefinitionExecutor {
             targetIds.get(),
             command instanceof Command.CreateTable
                 ? OptionalLong.of(catalog.reserveTableId())
-                : OptionalLong.empty()));
+                : OptionalLong.empty(),
+            command instanceof Command.CreateTable create
+                ? optionalIngest
+                    .get()
+                    .flatMap(control -> control.resolveLatestStart(batch.getTable(create.name())))
+                    .orElse(null)
+                : null));
   }
 
   void executeDefinition(Command.Definition command, Caller caller) {
@@ -262,7 +274,8 @@ final class DefinitionExecutor {
                 () -> batch.createTable(create.name(), create.columns(), create.options()));
         TableOptions.validateNewOptions(create.options());
         TableDefinition table = batch.getTable(create.name());
-        topicActionConsumer.accept(control -> control.prepareCreate(table, batch, noticeConsumer));
+        topicActionConsumer.accept(
+            control -> control.prepareCreate(table, definition.topicEnd(), batch, noticeConsumer));
       }
       case Command.AddColumn add -> {
         if (add.ifNotExists() && hasColumn(batch.getTable(add.tableName()), add.column().name())) {
@@ -312,7 +325,7 @@ final class DefinitionExecutor {
         TableDefinition table = batch.getTable(drop.name());
         views.dropDependentViews(table, drop.cascades());
         batch.dropTable(drop.name());
-        topicActionConsumer.accept(control -> prepareDrop(control, table));
+        topicActionConsumer.accept(control -> prepareDrop(control, table, batch));
       }
       case Command.CreateView create -> views.defineView(create);
       case Command.DropViews drop -> views.dropViews(drop);
@@ -336,9 +349,12 @@ final class DefinitionExecutor {
   }
 
   /** A table that the same transaction creates has no snapshot, and has read no record. */
-  private void prepareDrop(IngestControl control, TableDefinition definition) {
+  private void prepareDrop(
+      IngestControl control, TableDefinition definition, DefinitionBatch batch) {
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
-      snapshot.findTable(definition.tableId()).ifPresent(control::prepareDrop);
+      snapshot
+          .findTable(definition.tableId())
+          .ifPresent(table -> control.prepareDrop(table, definition, batch));
     }
   }
 }

@@ -1,20 +1,30 @@
 package io.loglake.sql;
 
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.TopicEnd;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The part of table definitions that concerns Kafka, and the state of ingest. */
 public interface IngestControl {
+  /** Returns nothing unless {@code table} has {@code kafka_start = 'latest'}. */
+  Optional<TopicEnd> resolveLatestStart(TableDefinition table);
+
   /**
    * Creates or checks the topic of a table that {@code batch} is about to create. The table has no
-   * id yet.
+   * id yet. {@code statementEnd} is an earlier result of {@link #resolveLatestStart}, if there is
+   * one.
    */
-  void prepareCreate(TableDefinition table, DefinitionBatch batch, Consumer<String> noticeConsumer);
+  void prepareCreate(
+      TableDefinition table,
+      @Nullable TopicEnd statementEnd,
+      DefinitionBatch batch,
+      Consumer<String> noticeConsumer);
 
   /** Adds partitions to the topic of {@code table} until it has {@code kafka_partitions}. */
   void resizeTopic(TableDefinition table);
@@ -25,8 +35,10 @@ public interface IngestControl {
   /** Discards the import history of {@code table}, which {@code batch} truncates. */
   void prepareTruncate(TableDefinition table, DefinitionBatch batch);
 
-  /** Called before {@code table} is dropped. */
-  void prepareDrop(TableSnapshot table);
+  /**
+   * Called before {@code batch} drops {@code table}, which it may have renamed to {@code dropped}.
+   */
+  void prepareDrop(TableSnapshot table, TableDefinition dropped, DefinitionBatch batch);
 
   /** Returns the rows of {@code system.ingest_partitions}. */
   List<PartitionState> listPartitions();

@@ -233,7 +233,7 @@ final class TransactionChanges {
     for (PendingChanges.Entry entry : entries) {
       switch (entry) {
         case PendingChanges.PendingWrite(TableWrite write, _) -> writes.add(write);
-        case PendingDefinition(Command.CreateTable _, _, _) -> {}
+        case PendingDefinition(Command.CreateTable _, _, _, _) -> {}
         case PendingDefinition _ -> throw createReadAfterDdlError();
       }
     }

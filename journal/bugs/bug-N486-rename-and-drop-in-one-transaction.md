@@ -1,0 +1,14 @@
+# N486: after a rename and a drop in one transaction, the dropped rows returned
+
+**Found by.** An independent model tester.
+
+**How it showed.** After `ALTER TABLE c RENAME TO b; DROP TABLE b` in one transaction, a new `b` on that topic read the dropped table's records. With two transactions it did not.
+
+**Cause.** `DroppedRecords` was stored under the committed name, `c`.
+
+**Fix.** The transaction also stores a copy under the last name. Writing it before the commit, like the original, would make a later `b` skip records if the transaction failed.
+The copy has the committed name, under which the catalog keeps the final positions.
+
+**Test.** `SourceTopicTest.keepsDroppedRowsDroppedIfOneTransactionRenamesAndDrops`.
+
+**Cost.** None.
