@@ -49,6 +49,24 @@ did not hit that window, but any change without a topic, such as a setting or a 
 each append before Raft acknowledges it, and the witness begins before the controller starts. A clean-shutdown file no longer overrides a witness,
 because a copy can hold that of the run before. Test: `keepsMetadataWithoutATopicChangeAfterSuchARollback`.
 
+## Validation before the start
+
+Closes N402, N403, N420 to N423. The rule above took the disk's own metadata for intact. Now, before any other check:
+
+1. `MetadataLogScan` validates each batch of each snapshot and segment: checksum, consecutive offsets, rising epochs, a snapshot's footer. It validates each copy from a peer too.
+2. `MetadataLogRepair` restores headers, overwrites batches from peers, replaces the log, or trims a prefix that a snapshot covers, in that order. Otherwise the node waits, or exits if it is alone.
+3. `PartitionIdRepair` compares the directories with that log.
+
+A repair that is not exact removes the clean-shutdown file, so the rule above decides whether the disk may start alone.
+
+| Question | Decision |
+|---|---|
+| A torn tail or corruption? | Torn if no batch with a valid checksum follows. The witness or the peers then show whether it was acknowledged. |
+| A corrupt id or another topic of that name? | Corrupt if malformed, or if at most 4 of 22 characters differ. Ids are random. |
+| A lost directory or a topic created during the shutdown? | Lost if Kafka's checkpoint has a recovery point for it. |
+| May the replacement be shorter than the corrupt log? | Only with three controllers and all nodes present, because one controller commits nothing alone. |
+| Treat every corrupt disk as outdated? | No. It discards what only this disk has, does nothing for a single node, and two such nodes would wait for each other. |
+
 ## Tests
 
 `ReplicaRecoveryTest`: `keepsRecordsAfterSuchARollbackWhileTheirOnlyOtherHolderIsDown` (as leader and as follower),

@@ -4,7 +4,6 @@ import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
-import io.loglake.core.DurableFiles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
@@ -22,8 +21,6 @@ import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -54,7 +51,7 @@ final class BrokerRegistration {
   private final RpcClient rpcClient;
   private final VersionedProperty<KafkaRegistry> property;
   private final LogDirectory logDirectory;
-  private final Path copyFile;
+  private final RegistryFile copyFile;
   private final KafkaRegistry.Broker self;
   private final int configuredControllerCount;
   private final String zone;
@@ -77,7 +74,7 @@ final class BrokerRegistration {
     this.rpcClient = rpcClient;
     this.logDirectory = logDirectory;
     property = KafkaRegistry.openProperty(catalog);
-    copyFile = context.dataDirectory().resolve("registry.v1");
+    copyFile = new RegistryFile(context.dataDirectory());
     Settings settings = context.settings();
     String host = NodeSettings.getAdvertisedHost(settings);
     self =
@@ -107,6 +104,10 @@ final class BrokerRegistration {
     for (int pollCount = 1; ; pollCount++) {
       try {
         catalog.openLatestSnapshot().close();
+        if (property.read().value() instanceof KafkaRegistry current) {
+          logDirectory.discardCorruptIdentity(
+              new LogDirectory.Identity(current.clusterId(), current.findBrokerId(self.nodeId())));
+        }
         if (isDiskSuperseded()) {
           LOG.warn(
               "Joining the restored catalog's Kafka cluster, because {} has never had a record",
@@ -195,9 +196,7 @@ final class BrokerRegistration {
     if (identity == null) {
       checkControllersRegistered(registry);
     }
-    if (!registry.equals(copy)) {
-      DurableFiles.writeFile(copyFile, Json.encode(registry));
-    }
+    copyFile.storeRegistry(registry);
     catalog
         .getProperties(OBSOLETE_PROPERTY_PREFIX)
         .forEach((key, value) -> catalog.compareAndSetProperty(key, value.version(), null));
@@ -464,10 +463,7 @@ final class BrokerRegistration {
   }
 
   private @Nullable KafkaRegistry readCopy(LogDirectory.Identity identity) throws IOException {
-    KafkaRegistry copy =
-        Files.exists(copyFile)
-            ? Json.decode(Files.readAllBytes(copyFile), KafkaRegistry.class)
-            : null;
+    KafkaRegistry copy = copyFile.readRegistry();
     return hasClusterId(copy, identity.clusterId()) ? copy : null;
   }
 

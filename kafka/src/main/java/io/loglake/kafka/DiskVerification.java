@@ -118,10 +118,10 @@ final class DiskVerification {
           if (registry.isOnlyController(nodeId) && isMetadataBehind(metadataEnds.values())) {
             return false;
           }
-          logDirectory.copyLatestMetadataLog(metadataEnds);
+          boolean hasLatestMetadata = logDirectory.copyLatestMetadataLog(metadataEnds);
           logDirectory.createAssignedPartitions(registry.findBrokerId(nodeId));
           Optional<InSyncHistory> history = readHistory();
-          if (acceptsDataLoss || canSkipBrokers(absentNodes, history)) {
+          if (acceptsDataLoss || (hasLatestMetadata && canSkipBrokers(absentNodes, history))) {
             return copyPartitions(metadataEnds.keySet(), registry, history);
           }
         }

@@ -15,6 +15,8 @@ import io.loglake.kafka.log.LogDirectory;
 import io.loglake.kafka.log.LogRepair;
 import io.loglake.kafka.log.LogTailRecovery;
 import io.loglake.kafka.log.LogWitness;
+import io.loglake.kafka.log.MetadataLogRepair;
+import io.loglake.kafka.log.PartitionIdRepair;
 import io.loglake.kafka.log.ReplicaRecovery;
 import io.loglake.kafka.log.SegmentFiles;
 import io.loglake.kafka.log.TransactionIndexRepair;
@@ -38,6 +40,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.utils.internals.Exit;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +56,11 @@ public final class KafkaService implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration METADATA_REPAIR_INTERVAL = Duration.ofSeconds(20);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(50);
 
   /** One thread per task, because a task may block on the disk, the catalog or a peer. */
-  private static final int TASK_COUNT = 11;
+  private static final int TASK_COUNT = 12;
 
   private final NodeContext context;
   private final Catalog catalog;
@@ -76,6 +80,7 @@ public final class KafkaService implements AutoCloseable {
   private final LogWitness witness;
   private final DiskVerification verification;
   private final LogRepair repair;
+  private final MetadataLogRepair metadataRepair;
   private final CheckpointRepair checkpoints;
   private final BrokerHealth health;
   private final ScheduledExecutorService executor =
@@ -135,6 +140,7 @@ public final class KafkaService implements AutoCloseable {
             context.nodeId(), disk, logDirectory, witness, recovery, tailRecovery, rpcClient);
     verification.registerHandler(rpcServer, () -> run != null && !catchUp.isInProgress());
     repair = new LogRepair(logDirectory, recovery, this::getOpenLogs, rpcServer, rpcClient);
+    metadataRepair = new MetadataLogRepair(logDirectory, repair, recovery);
     checkpoints = new CheckpointRepair(logDirectory.getPath());
     peers = new KafkaPeers(context.nodeId(), catalog, rpcClient);
     WriterReports writers = new WriterReports(catalog, rpcClient);
@@ -149,6 +155,7 @@ public final class KafkaService implements AutoCloseable {
     scheduleRepeatedly(checkInterval, this::cancelOutdatedStart);
     scheduleRepeatedly(POLL_INTERVAL, () -> disk.rollLargeSegments(getOpenLogs()));
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::repairLogs);
+    scheduleRepeatedly(METADATA_REPAIR_INTERVAL, this::repairServedMetadata);
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::recordCheckpointCopies);
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::updateCatalog);
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::spreadReplicas);
@@ -263,7 +270,7 @@ public final class KafkaService implements AutoCloseable {
         if (isClosed) {
           publishShutdown();
         }
-      } catch (Exception failure) {
+      } catch (Exception | InternalError failure) {
         if (!firstStart.isDone() && !disk.isFull()) {
           isClosed = true;
           firstStart.completeExceptionally(failure);
@@ -300,11 +307,13 @@ public final class KafkaService implements AutoCloseable {
       logDirectory.formatStorage(configuration, registry.clusterId());
       registration.readIdentity();
     }
+    logDirectory.recordIdentity();
     logDirectory.syncAfterCrash();
     checkpoints.repairCheckpoints();
     for (Path directory : SegmentFiles.listLogDirectories(logDirectory.getPath())) {
       TransactionIndexRepair.repairVersions(directory);
     }
+    repairMetadata(registry, acceptsDataLoss);
     boolean isOutdated = generation.isDiskOutdated() || !repairDisk(registry, acceptsDataLoss);
     if (isOutdated) {
       LOG.warn(
@@ -346,6 +355,10 @@ public final class KafkaService implements AutoCloseable {
       Uninterruptibles.joinUninterruptibly(
           Thread.startVirtualThread(() -> runTask(this::recordCheckpointCopies)),
           MAINTENANCE_INTERVAL);
+    } catch (InternalError failure) {
+      // The JVM reports a failed access to a mapped index this way, as on a full disk.
+      current.kafka().markAsFailed();
+      throw failure;
     } catch (RuntimeException failure) {
       if (current.kafka().hasFailed() && !isClosed) {
         LOG.warn("Starting Kafka again, because a write failed: {}", failure.toString());
@@ -366,6 +379,22 @@ public final class KafkaService implements AutoCloseable {
         logDirectory.markAsCrashed();
       }
     }
+  }
+
+  /** Validates the metadata log, and compares the partition directories with it. */
+  private void repairMetadata(KafkaRegistry registry, boolean acceptsDataLoss)
+      throws IOException, InterruptedException {
+    int brokerId = registry.findBrokerId(context.nodeId());
+    if (metadataRepair.isElectionStateCorrupt()) {
+      // One of several controllers could vote twice in an epoch, so its disk counts as outdated.
+      if (registry.controllerCount() > 1 && brokerId <= registry.controllerCount()) {
+        generation.deleteDiskValue();
+      }
+      metadataRepair.deleteElectionState();
+    }
+    metadataRepair.repairLog(registry, acceptsDataLoss);
+    PartitionIdRepair.repairDirectories(
+        logDirectory, brokerId, acceptsDataLoss || registry.brokers().size() > 1);
   }
 
   /** Returns whether the disk now has every record that this node acknowledged. */
@@ -527,6 +556,14 @@ public final class KafkaService implements AutoCloseable {
   private void repairLogs() throws IOException {
     if (isBrokerRunning()) {
       repair.repairForStalledReplicas(listPeers());
+    }
+  }
+
+  /** A starting node can neither fetch nor copy a metadata log with a corrupt batch. */
+  private void repairServedMetadata() throws IOException {
+    if (isBrokerRunning()
+        && !peers.getStatuses().values().stream().allMatch(KafkaPeers.Status::isRunning)) {
+      var _ = repair.repairAllSegments(Topic.CLUSTER_METADATA_TOPIC_PARTITION, listPeers());
     }
   }
 

@@ -55,6 +55,27 @@ class FailedRecoveryTest {
 
   /** The failure ends the thread that delivers the metadata for which the broker waits. */
   @Test
+  void startsAgainAfterAFaultInAMappedFile() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.startControllers();
+      KafkaService service = cluster.getNode(1).service();
+      KafkaInstance failedKafka = service.findKafka().orElseThrow();
+
+      cluster.catalogCallHook =
+          () -> {
+            if (Thread.currentThread().getName().equals("kafka-supervisor")) {
+              cluster.catalogCallHook = () -> {};
+              throw new InternalError("a fault occurred in an unsafe memory access operation");
+            }
+          };
+
+      KafkaTestCluster.waitUntil(
+          "a new run", () -> service.findKafka().orElseThrow() != failedKafka && service.isReady());
+      assertThat(failedKafka.hasFailed()).isTrue();
+    }
+  }
+
+  @Test
   void startsAgainAfterTheMetadataQuorumFailedDuringAStart() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
       cluster.startControllers();

@@ -19,8 +19,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,16 +47,19 @@ import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.LogManager;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Kafka's log directory, and the calls with which other nodes read it during recovery. */
 public final class LogDirectory {
-  static final String RECOVERY_POINT_FILE = "recovery-point-offset-checkpoint";
-
+  private static final Logger LOG = LoggerFactory.getLogger(LogDirectory.class);
   private static final RpcMethod GET_LOG_END = new RpcMethod("kafka.get_log_end", false);
   private static final Duration LOG_END_TIMEOUT = Duration.ofSeconds(15);
   private static final String CLEAN_SHUTDOWN_FILE = ".kafka_cleanshutdown";
+  private static final String RECOVERY_POINT_FILE = "recovery-point-offset-checkpoint";
   private static final String HIGH_WATERMARK_FILE = "replication-offset-checkpoint";
   private static final String IDENTITY_FILE = "meta.properties";
+  private static final String IDENTITY_COPY_FILE = "identity.v1";
   private static final String ARCHIVE_PREFIX = "unused-log-";
   private static final String METADATA_PARTITION = "__cluster_metadata-0";
 
@@ -167,18 +171,50 @@ public final class LogDirectory {
     return path.resolve(partition.topic() + "-" + partition.partition());
   }
 
+  /** A disk whose file is missing or malformed is formatted again, which keeps its logs. */
   public Optional<Identity> findIdentity() throws IOException {
     Path file = path.resolve(IDENTITY_FILE);
-    if (Files.notExists(file) || !Utils.loadProps(file.toString()).containsKey("cluster.id")) {
+    if (Files.notExists(file)) {
       return Optional.empty();
     }
-    MetaProperties properties =
-        new MetaProperties.Builder(Utils.loadProps(file.toString())).build();
-    return Optional.of(
-        new Identity(properties.clusterId().orElseThrow(), properties.nodeId().orElseThrow()));
+    try {
+      MetaProperties properties =
+          new MetaProperties.Builder(Utils.loadProps(file.toString())).build();
+      return Optional.of(
+          new Identity(properties.clusterId().orElseThrow(), properties.nodeId().orElseThrow()));
+    } catch (RuntimeException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Stores a second copy of the ids, because no checksum covers Kafka's file. */
+  public void recordIdentity() throws IOException {
+    Identity identity = findIdentity().orElseThrow();
+    if (!hasIdentityCopy(identity)) {
+      DurableFiles.writeFile(path.resolve(IDENTITY_COPY_FILE), Json.encode(identity));
+    }
+  }
+
+  /**
+   * Leaves the disk unformatted if {@code expected} and the copy of the ids both contradict Kafka's
+   * file. Kafka must not be running.
+   */
+  public void discardCorruptIdentity(Identity expected) throws IOException {
+    Path file = path.resolve(IDENTITY_FILE);
+    if (hasIdentityCopy(expected)
+        && !findIdentity().equals(Optional.of(expected))
+        && Files.deleteIfExists(file)) {
+      LOG.warn("Discarded the corrupt file {}: expected={}", file, expected);
+    }
+  }
+
+  private boolean hasIdentityCopy(Identity identity) throws IOException {
+    Path file = path.resolve(IDENTITY_COPY_FILE);
+    return Files.exists(file) && Arrays.equals(Files.readAllBytes(file), Json.encode(identity));
   }
 
   public void formatStorage(KafkaConfig configuration, String clusterId) throws IOException {
+    Files.deleteIfExists(path.resolve(IDENTITY_COPY_FILE));
     Files.deleteIfExists(path.resolve(IDENTITY_FILE));
     // The parser requires --config, but runFormatCommand uses the given configuration.
     String[] arguments = {"format", "--cluster-id", clusterId, "--config", "unused"};
@@ -237,22 +273,16 @@ public final class LogDirectory {
    * in place of those of a deleted topic with the same name.
    */
   public void createAssignedPartitions(int brokerId) throws IOException {
-    Map<Uuid, String> topicNames = new HashMap<>();
-    for (TopicPartition partition : SegmentFiles.listPartitions(path)) {
-      topicNames.put(readPartitionId(partition).topicId(), partition.topic());
-    }
-    for (var partition :
-        MetadataSegments.listAssignedPartitions(
-            path.resolve(METADATA_PARTITION), brokerId, topicNames)) {
-      PartitionMetadataFile file = openPartitionMetadata(partition.topicPartition());
-      if (file.exists() && !file.read().topicId().equals(partition.topicId())) {
-        markAsStray(partition.topicPartition());
+    for (Map.Entry<TopicPartition, Uuid> entry :
+        MetadataSegments.readAssignment(path.resolve(METADATA_PARTITION), brokerId)
+            .topicIds()
+            .entrySet()) {
+      PartitionMetadataFile file = openPartitionMetadata(entry.getKey());
+      if (file.exists() && !file.read().topicId().equals(entry.getValue())) {
+        markAsStray(entry.getKey());
       }
-      if (!file.exists()) {
-        Files.createDirectories(getPartitionPath(partition.topicPartition()));
-        file.record(partition.topicId());
-        file.maybeFlush();
-      }
+      PartitionIdRepair.restoreTopicId(
+          Files.createDirectories(getPartitionPath(entry.getKey())), entry.getValue());
     }
     Utils.flushDir(path);
   }
@@ -336,31 +366,67 @@ public final class LogDirectory {
     }
   }
 
-  /** Replaces the local metadata log by that of {@code leader}. Kafka must not be running. */
-  void copyMetadataLog(KafkaRegistry.Broker leader) throws IOException {
-    MetadataLogReplacement.replaceLog(
+  /**
+   * Replaces the local metadata log by that of {@code peer}, if the copy is intact and reaches
+   * {@code requiredEnd}. Kafka must not be running.
+   */
+  boolean copyMetadataLog(KafkaRegistry.Broker peer, LogEnd requiredEnd) throws IOException {
+    return MetadataLogReplacement.replaceLog(
         path.resolve(METADATA_PARTITION),
         copy -> {
-          metadataTransfer.fetchLog(leader, copy);
-          return true;
+          metadataTransfer.fetchLog(peer, copy);
+          MetadataLogScan scan = new MetadataLogScan(copy);
+          if (scan.findCorruptFile().orElse(null) instanceof Path file) {
+            LOG.warn(
+                "The metadata file {} of Kafka node {} is corrupt",
+                file.getFileName(),
+                peer.nodeId());
+            return false;
+          }
+          scan.discardInvalidData();
+          PartitionIdRepair.restoreTopicId(copy, Uuid.METADATA_TOPIC_ID);
+          return LogEnd.ORDER.compare(scan.getValidEnd(), requiredEnd) >= 0;
         });
   }
 
-  /** As {@link #copyMetadataLog}, from the peer whose intact batches end last, if any is ahead. */
-  public void copyLatestMetadataLog(Map<KafkaRegistry.Broker, LogEnd> peerEnds) throws IOException {
+  /**
+   * As {@link #copyMetadataLog}, from the first suitable peer in descending order of their ends.
+   */
+  boolean copyIntactMetadataLog(Map<KafkaRegistry.Broker, LogEnd> peerEnds, LogEnd requiredEnd)
+      throws IOException {
     for (var peer :
         peerEnds.entrySet().stream()
             .sorted(Map.Entry.comparingByValue(LogEnd.ORDER.reversed()))
             .toList()) {
-      LogEnd localEnd = readLogEnd(Topic.CLUSTER_METADATA_TOPIC_PARTITION);
-      if (LogEnd.ORDER.compare(peer.getValue(), localEnd) > 0) {
-        MetadataLogReplacement.replaceLog(
-            path.resolve(METADATA_PARTITION),
-            copy -> {
-              metadataTransfer.fetchLog(peer.getKey(), copy);
-              return LogEnd.ORDER.compare(MetadataSegments.findValidEnd(copy), localEnd) > 0;
-            });
+      if (copyMetadataLog(peer.getKey(), requiredEnd)) {
+        return true;
       }
+    }
+    return false;
+  }
+
+  /** Returns whether the local metadata log reaches all of {@code peerEnds} afterwards. */
+  public boolean copyLatestMetadataLog(Map<KafkaRegistry.Broker, LogEnd> peerEnds)
+      throws IOException {
+    List<LogEnd> laterEnds = new ArrayList<>(peerEnds.values());
+    LogEnd localEnd = readLogEnd(Topic.CLUSTER_METADATA_TOPIC_PARTITION);
+    laterEnds.removeIf(end -> LogEnd.ORDER.compare(end, localEnd) <= 0);
+    laterEnds.sort(LogEnd.ORDER.reversed());
+    for (LogEnd end : laterEnds) {
+      if (copyIntactMetadataLog(peerEnds, end)) {
+        return LogEnd.ORDER.compare(end, laterEnds.getFirst()) == 0;
+      }
+    }
+    return laterEnds.isEmpty();
+  }
+
+  Map<TopicPartition, Long> readRecoveryPoints() throws IOException {
+    Path file = path.resolve(RECOVERY_POINT_FILE);
+    try {
+      return new OffsetCheckpointFile(file.toFile(), new LogDirFailureChannel(1)).read();
+    } catch (KafkaStorageException _) {
+      // Kafka then recovers all segments too.
+      return Map.of();
     }
   }
 

@@ -30,11 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
 import org.apache.kafka.storage.internals.log.EpochEntry;
-import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,7 +94,7 @@ public final class LogRepair {
       KafkaRegistry registry, boolean acceptsDataLoss) throws IOException, InterruptedException {
     int peerCount = registry.brokers().size() - 1;
     boolean hasCrashed = logDirectory.hasCrashed();
-    Map<TopicPartition, Long> recoveryPoints = readRecoveryPoints();
+    Map<TopicPartition, Long> recoveryPoints = logDirectory.readRecoveryPoints();
     Map<TopicPartition, Long> startOffsets = new HashMap<>();
     for (TopicPartition partition : SegmentFiles.listPartitions(logDirectory.getPath())) {
       List<Path> segments = SegmentFiles.listSegments(logDirectory.getPartitionPath(partition));
@@ -193,14 +190,14 @@ public final class LogRepair {
         .toList();
   }
 
-  private void repairHeaders(TopicPartition partition, long startOffset, boolean hasPeers)
+  void repairHeaders(TopicPartition partition, long startOffset, boolean mayHaveGaps)
       throws IOException {
     Path directory = logDirectory.getPartitionPath(partition);
     NavigableMap<Long, Path> segments = SegmentFiles.indexSegments(directory);
     List<EpochEntry> checkpoint = SegmentFiles.readLeaderEpochs(directory);
     // Kafka does not compact the last segment, but a follower copies gaps into it.
     long logEndOffset =
-        hasPeers ? BatchHeaderRepair.UNKNOWN_OFFSET : BatchHeaderRepair.CONSECUTIVE_OFFSET;
+        mayHaveGaps ? BatchHeaderRepair.UNKNOWN_OFFSET : BatchHeaderRepair.CONSECUTIVE_OFFSET;
     for (Path segment : listRecoveredSegments(segments, startOffset)) {
       // The checkpoint lacks the epochs of a copied tail until Kafka has indexed it.
       List<EpochEntry> epochs =
@@ -294,16 +291,6 @@ public final class LogRepair {
                 .orElse(0L);
     try (FileChannel channel = FileChannel.open(segment.getValue())) {
       return Utils.toArray(SegmentValidator.readBatch(channel, position));
-    }
-  }
-
-  private Map<TopicPartition, Long> readRecoveryPoints() throws IOException {
-    Path file = logDirectory.getPath().resolve(LogDirectory.RECOVERY_POINT_FILE);
-    try {
-      return new OffsetCheckpointFile(file.toFile(), new LogDirFailureChannel(1)).read();
-    } catch (KafkaStorageException _) {
-      // Kafka then recovers all segments too.
-      return Map.of();
     }
   }
 }

@@ -2,7 +2,6 @@ package io.loglake.kafka.log;
 
 import io.loglake.core.DurableFiles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -30,8 +29,9 @@ final class MetadataLogReplacement {
   /**
    * A failed write leaves the local log unchanged. The local election state stays unless the other
    * node's is later, because a controller that forgot its vote could vote twice in one epoch.
+   * Returns whether the log was replaced.
    */
-  static void replaceLog(Path directory, CopyWriter writer) throws IOException {
+  static boolean replaceLog(Path directory, CopyWriter writer) throws IOException {
     // Kafka takes every directory beside the metadata log for a partition.
     Path logDirectory = Objects.requireNonNull(directory.getParent());
     Path workDirectory = logDirectory.resolveSibling("metadata-replacement");
@@ -40,7 +40,10 @@ final class MetadataLogReplacement {
     try {
       Files.createDirectories(copy);
       if (!writer.writeCopy(copy)) {
-        return;
+        return false;
+      }
+      if (readElectionState(copy).isEmpty()) {
+        Files.deleteIfExists(getStateFile(copy));
       }
       Path previous = workDirectory.resolve("previous");
       // A crash between the two renames leaves the local files in the previous directory.
@@ -56,6 +59,7 @@ final class MetadataLogReplacement {
     }
     Utils.flushDir(logDirectory);
     Utils.delete(workDirectory.toFile());
+    return true;
   }
 
   private static void keepLaterElectionState(Path source, Path target) throws IOException {
@@ -67,16 +71,23 @@ final class MetadataLogReplacement {
     }
   }
 
-  private static Optional<ElectionState> readElectionState(Path directory) {
+  /** Returns no state if the file is missing or malformed. */
+  static Optional<ElectionState> readElectionState(Path directory) throws IOException {
     try {
       return new FileQuorumStateStore(getStateFile(directory).toFile()).readElectionState();
-    } catch (UncheckedIOException exception) {
-      LOG.warn("Ignoring the unreadable election state in {}", directory, exception);
+    } catch (RuntimeException exception) {
+      // Kafka reports a syntax error and a failed read alike. This throws only for the latter.
+      int byteCount = Files.readAllBytes(getStateFile(directory)).length;
+      LOG.warn(
+          "Ignoring the malformed file {} of {} bytes: {}",
+          getStateFile(directory),
+          byteCount,
+          exception.toString());
       return Optional.empty();
     }
   }
 
-  private static Path getStateFile(Path directory) {
+  static Path getStateFile(Path directory) {
     return directory.resolve(FileQuorumStateStore.DEFAULT_FILE_NAME);
   }
 }

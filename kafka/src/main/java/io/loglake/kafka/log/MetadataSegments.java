@@ -1,36 +1,49 @@
 package io.loglake.kafka.log;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
+import com.google.common.collect.Sets;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
-import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.metadata.PartitionChangeRecord;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.metadata.MetadataRecordSerde;
 import org.apache.kafka.snapshot.Snapshots;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Reads the retained segments of a metadata log without Kafka. */
+/** Reads the snapshots and retained segments of a metadata log without Kafka. */
 final class MetadataSegments {
-  private static final Logger LOG = LoggerFactory.getLogger(MetadataSegments.class);
-
   private record PartitionId(Uuid topicId, int index) {}
 
+  /**
+   * @param topicIds the partitions of one broker, each with the id of its topic
+   * @param knownTopicIds every topic of the retained records, also a deleted one
+   */
+  record Assignment(Map<TopicPartition, Uuid> topicIds, Set<Uuid> knownTopicIds) {}
+
   private MetadataSegments() {}
+
+  static List<Path> listSnapshots(Path directory) throws IOException {
+    return SegmentFiles.listFiles(directory, "\\d+-\\d+\\.checkpoint");
+  }
+
+  static long getEndOffset(Path snapshot) {
+    return Snapshots.parse(snapshot).orElseThrow().snapshotId().offset();
+  }
 
   /**
    * Visits the records through {@code lastOffset}, and at its position among them those of the last
@@ -40,8 +53,8 @@ final class MetadataSegments {
       throws IOException {
     List<Path> segments = SegmentFiles.listSegments(directory);
     long nextOffset = 0;
-    for (Path snapshot : SegmentFiles.listFiles(directory, "[\\d-]+\\.checkpoint").reversed()) {
-      long endOffset = Snapshots.parse(snapshot).orElseThrow().snapshotId().offset();
+    for (Path snapshot : listSnapshots(directory).reversed()) {
+      long endOffset = getEndOffset(snapshot);
       if (endOffset - 1 <= lastOffset) {
         visitRecords(segments, 0, endOffset - 1, visitor);
         visitRecords(List.of(snapshot), 0, Long.MAX_VALUE, visitor);
@@ -57,95 +70,60 @@ final class MetadataSegments {
       List<Path> files, long firstOffset, long lastOffset, Consumer<ApiMessage> visitor)
       throws IOException {
     for (Path file : files) {
-      FileRecords records = FileRecords.open(file.toFile(), false);
-      try {
-        for (var batch : records.batches()) {
-          if (batch.baseOffset() > lastOffset) {
-            return;
-          }
-          if (batch.baseOffset() < firstOffset) {
-            continue;
-          }
-          batch.ensureValid();
-          if (batch.isControlBatch()) {
-            continue;
-          }
-          for (var record : batch) {
-            visitor.accept(
-                MetadataRecordSerde.INSTANCE
-                    .read(new ByteBufferAccessor(record.value()), record.valueSize())
-                    .message());
-          }
+      for (var batch :
+          MemoryRecords.readableRecords(ByteBuffer.wrap(Files.readAllBytes(file))).batches()) {
+        if (batch.baseOffset() > lastOffset) {
+          return;
         }
-      } finally {
-        // FileRecords.close would trim the file, which Kafka is writing.
-        records.channel().close();
+        if (batch.baseOffset() < firstOffset) {
+          continue;
+        }
+        batch.ensureValid();
+        if (batch.isControlBatch()) {
+          continue;
+        }
+        for (var record : batch) {
+          visitor.accept(
+              MetadataRecordSerde.INSTANCE
+                  .read(new ByteBufferAccessor(record.value()), record.valueSize())
+                  .message());
+        }
       }
     }
   }
 
-  /**
-   * Returns the partitions that the retained records assign to {@code brokerId}.
-   *
-   * @param knownTopicNames names for the topics whose creation is no longer retained
-   */
-  static List<TopicIdPartition> listAssignedPartitions(
-      Path directory, int brokerId, Map<Uuid, String> knownTopicNames) throws IOException {
-    Map<Uuid, String> topicNames = new HashMap<>(knownTopicNames);
+  /** Returns what the last snapshot and the segments assign to {@code brokerId}. */
+  static Assignment readAssignment(Path directory, int brokerId) throws IOException {
+    BiMap<Uuid, String> topicNames = HashBiMap.create();
+    Set<Uuid> deletedTopicIds = new HashSet<>();
     Map<PartitionId, List<Integer>> replicaIds = new HashMap<>();
-    try {
-      visitRecords(
-          SegmentFiles.listSegments(directory),
-          0,
-          Long.MAX_VALUE,
-          message -> {
-            switch (message) {
-              case TopicRecord topic -> topicNames.put(topic.topicId(), topic.name());
-              case RemoveTopicRecord removal -> topicNames.remove(removal.topicId());
-              case PartitionRecord partition ->
-                  replicaIds.put(
-                      new PartitionId(partition.topicId(), partition.partitionId()),
-                      partition.replicas());
-              case PartitionChangeRecord change when change.replicas() != null ->
-                  replicaIds.put(
-                      new PartitionId(change.topicId(), change.partitionId()), change.replicas());
-              default -> {}
+    visitRecordsAndSnapshot(
+        directory,
+        Long.MAX_VALUE,
+        message -> {
+          switch (message) {
+            case TopicRecord topic -> topicNames.forcePut(topic.topicId(), topic.name());
+            case RemoveTopicRecord removal -> {
+              topicNames.remove(removal.topicId());
+              deletedTopicIds.add(removal.topicId());
             }
-          });
-    } catch (CorruptRecordException exception) {
-      logCorruptBatch(exception);
-    }
-    replicaIds.values().removeIf(ids -> !ids.contains(brokerId));
-    return replicaIds.keySet().stream()
-        .filter(id -> topicNames.containsKey(id.topicId()))
-        .map(id -> new TopicIdPartition(id.topicId(), id.index(), topicNames.get(id.topicId())))
-        .toList();
-  }
-
-  /** Returns the end that the log in {@code directory} has once Kafka has loaded it. */
-  static LogDirectory.LogEnd findValidEnd(Path directory) throws IOException {
-    int leaderEpoch = -1;
-    long nextOffset = 0;
-    try {
-      for (Path segment : SegmentFiles.listSegments(directory)) {
-        nextOffset = SegmentFiles.getBaseOffset(segment);
-        try (FileChannel channel = FileChannel.open(segment);
-            Arena arena = Arena.ofConfined()) {
-          var content = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-          for (var batch : MemoryRecords.readableRecords(content.asByteBuffer()).batches()) {
-            batch.ensureValid();
-            leaderEpoch = batch.partitionLeaderEpoch();
-            nextOffset = batch.nextOffset();
+            case PartitionRecord partition ->
+                replicaIds.put(
+                    new PartitionId(partition.topicId(), partition.partitionId()),
+                    partition.replicas());
+            case PartitionChangeRecord change when change.replicas() != null ->
+                replicaIds.put(
+                    new PartitionId(change.topicId(), change.partitionId()), change.replicas());
+            default -> {}
           }
-        }
-      }
-    } catch (CorruptRecordException exception) {
-      logCorruptBatch(exception);
-    }
-    return new LogDirectory.LogEnd(leaderEpoch, nextOffset, false, 0, null);
-  }
-
-  private static void logCorruptBatch(CorruptRecordException exception) {
-    LOG.warn("A Kafka metadata log ends at a corrupt batch: {}", exception.getMessage());
+        });
+    Map<TopicPartition, Uuid> topicIds = new HashMap<>();
+    replicaIds.forEach(
+        (id, brokerIds) -> {
+          if (brokerIds.contains(brokerId) && topicNames.get(id.topicId()) instanceof String name) {
+            topicIds.put(new TopicPartition(name, id.index()), id.topicId());
+          }
+        });
+    return new Assignment(topicIds, Sets.union(topicNames.keySet(), deletedTopicIds));
   }
 }

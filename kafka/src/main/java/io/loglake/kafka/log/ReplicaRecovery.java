@@ -93,8 +93,13 @@ public final class ReplicaRecovery {
     }
     if (acceptsDataLoss || registry.isOnlyController(context.nodeId())) {
       // Brokers that are not controllers replicate the metadata log too.
-      logDirectory.copyLatestMetadataLog(
-          fetchMetadataLogEnds(registry, acceptsDataLoss ? 0 : peerCount));
+      while (!logDirectory.copyLatestMetadataLog(
+              fetchMetadataLogEnds(registry, acceptsDataLoss ? 0 : peerCount))
+          && !acceptsDataLoss) {
+        LOG.warn(
+            "Waiting for an intact copy of the latest Kafka metadata log (see kafka.accept_data_loss)");
+        Thread.sleep(RETRY_DELAY);
+      }
     } else {
       waitForOtherLeaders(registry, () -> false);
       if (registry.findBrokerId(context.nodeId()) <= registry.controllerCount()) {
@@ -193,9 +198,15 @@ public final class ReplicaRecovery {
   private void copyLeaderMetadataLog(KafkaRegistry registry) throws InterruptedException {
     while (true) {
       try {
-        logDirectory.copyMetadataLog(
-            readCurrentAddresses(registry).getBroker(fetchQuorumLeaderId()));
-        return;
+        KafkaRegistry.Broker leader =
+            readCurrentAddresses(registry).getBroker(fetchQuorumLeaderId());
+        LogDirectory.LogEnd leaderEnd =
+            logDirectory.fetchLogEnd(leader, Topic.CLUSTER_METADATA_TOPIC_PARTITION);
+        // The leader's files may have become corrupt since it started.
+        if (logDirectory.copyMetadataLog(leader, leaderEnd)
+            || logDirectory.copyIntactMetadataLog(fetchMetadataLogEnds(registry, 0), leaderEnd)) {
+          return;
+        }
       } catch (IOException | LogLakeException exception) {
         logMissingNodes(exception);
       }

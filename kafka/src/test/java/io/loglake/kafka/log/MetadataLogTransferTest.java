@@ -14,11 +14,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.metadata.NoOpRecord;
+import org.apache.kafka.common.metadata.PartitionRecord;
+import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
@@ -90,10 +96,11 @@ class MetadataLogTransferTest {
           if (callCount == 3) {
             Files.delete(getSegment(peer, 0));
             writeSegment(peer, baseOffset, 2, 4);
+            TestMetadataLogs.writeSnapshot(getLogPath(peer), baseOffset);
           }
         };
 
-    local.copyMetadataLog(PEER);
+    copyLatestLog();
 
     assertThat(SegmentFiles.listSegments(getLogPath(local)))
         .containsExactly(getSegment(local, baseOffset));
@@ -127,6 +134,47 @@ class MetadataLogTransferTest {
     copyLatestLog();
 
     assertThat(getSegment(local, 0)).hasBinaryContent(expected);
+  }
+
+  @Test
+  void keepsTheLocalLogIfThePeersSnapshotIsCorrupt() throws IOException {
+    byte[] expected = Files.readAllBytes(getSegment(local, 0));
+    writeSegment(peer, 4, 1, 1);
+    TestMetadataLogs.flipBit(TestMetadataLogs.writeSnapshot(getLogPath(peer), 4), 70);
+
+    copyLatestLog();
+
+    assertThat(getSegment(local, 0)).hasBinaryContent(expected);
+  }
+
+  @Test
+  void omitsACorruptSnapshotThatThePeersSegmentsCover() throws IOException {
+    writeSegment(peer, 0, 1, 4);
+    TestMetadataLogs.flipBit(TestMetadataLogs.writeSnapshot(getLogPath(peer), 3), 70);
+
+    copyLatestLog();
+
+    assertThat(getSegment(local, 0)).hasSameBinaryContentAs(getSegment(peer, 0));
+    assertThat(SegmentFiles.listFiles(getLogPath(local), ".+\\.checkpoint")).isEmpty();
+  }
+
+  @Test
+  void createsThePartitionsThatOnlyTheCopiedSnapshotAssigns() throws IOException {
+    Uuid topicId = Uuid.randomUuid();
+    TestMetadataLogs.writeSnapshot(
+        getLogPath(peer),
+        4,
+        new TopicRecord().setName("events").setTopicId(topicId),
+        new PartitionRecord().setTopicId(topicId).setPartitionId(0).setReplicas(List.of(1)),
+        new PartitionRecord().setTopicId(topicId).setPartitionId(1).setReplicas(List.of(2)));
+    TestMetadataLogs.writeSegment(getLogPath(peer), 4, new NoOpRecord());
+
+    copyLatestLog();
+    local.createAssignedPartitions(1);
+
+    TopicPartition partition = new TopicPartition("events", 0);
+    assertThat(SegmentFiles.listPartitions(local.getPath())).containsExactly(partition);
+    assertThat(local.readPartitionId(partition).topicId()).isEqualTo(topicId);
   }
 
   private void copyLatestLog() throws IOException {

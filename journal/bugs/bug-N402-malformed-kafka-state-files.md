@@ -1,0 +1,13 @@
+# N402: a malformed Kafka state file ended the node at every start
+
+**Found by** an independent model tester.
+
+**How it showed.** One flipped bit in `partition.metadata`, `registry.v1`, `quorum-state` or `meta.properties` ended the process with all its roles, while the other replicas were intact.
+
+**Cause.** The files have no checksum, and a parser's exception ended the start.
+
+**Fix.** `PartitionIdRepair` restores a topic id from the metadata log. `registry.v1` has a checksum in `registry-checksum.v1`, and a corrupt one counts as absent. A `meta.properties` that is malformed, or that both its copy `log/identity.v1` and the catalog contradict, is formatted again. A malformed `quorum-state` is deleted.
+
+**Test.** `MetadataRepairTest.startsWithMalformedStateFilesAndAnInterruptedWrite`, `startsWithChangedIdsInStateFiles`.
+
+**Cost.** After `meta.properties`, and after `quorum-state` on one of three controllers, which could otherwise vote twice, the node waits until others lead its partitions. A changed but well-formed `quorum-state` is not detected, nor are changed ids before this version has started once.

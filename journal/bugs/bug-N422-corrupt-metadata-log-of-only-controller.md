@@ -1,0 +1,13 @@
+# N422: a flipped bit in the only controller's metadata log removed a topic from all replicas
+
+**Found by** an independent model tester.
+
+**How it showed.** Kafka truncated the log at the batch. The brokers followed, and all nodes renamed the topic's directories as strays.
+
+**Cause.** `LogRepair` skipped the metadata log, and the witness compared only the batch headers.
+
+**Fix.** `MetadataLogRepair` runs before every start. See [the design](../design/kafka-disk-verification.md#validation-before-the-start).
+
+**Test.** `MetadataRepairTest.repairsAMetadataBatchAndADirectoryFromTheBrokers`, `refusesToStartWithoutAnIntactCopy`.
+
+**Cost.** Every start reads the metadata log. A single Kafka node whose log is corrupt after its last snapshot exits instead of losing topics. So does one whose file system, in a power failure, kept a later batch of a write and not an earlier one.

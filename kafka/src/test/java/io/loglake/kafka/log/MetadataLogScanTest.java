@@ -1,0 +1,102 @@
+package io.loglake.kafka.log;
+
+import static io.loglake.kafka.log.TestMetadataLogs.flipBit;
+import static io.loglake.kafka.log.TestMetadataLogs.writeSegment;
+import static io.loglake.kafka.log.TestMetadataLogs.writeSnapshot;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.apache.kafka.common.metadata.NoOpRecord;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MetadataLogScanTest {
+  private static final ApiMessage[] THREE_RECORDS = {
+    new NoOpRecord(), new NoOpRecord(), new NoOpRecord()
+  };
+
+  @TempDir private Path directory;
+
+  @Test
+  void findsAFlippedBitInEachByteOfAnInnerBatch() throws IOException {
+    Path segment = writeSegment(directory, 0, THREE_RECORDS);
+    long batchBytes = Files.size(segment) / 3;
+    for (long position = batchBytes; position < 2 * batchBytes; position++) {
+      flipBit(segment, position);
+      assertThat(scanLog().findCorruptFile()).as("position %d", position).contains(segment);
+      flipBit(segment, position);
+    }
+  }
+
+  @Test
+  void truncatesAnInterruptedWriteOfAnyLength() throws IOException {
+    Path segment = writeSegment(directory, 0, THREE_RECORDS);
+    byte[] content = Files.readAllBytes(segment);
+    int validBytes = content.length / 3 * 2;
+    for (int length = validBytes + 1; length < content.length - 8; length++) {
+      for (int fileBytes : new int[] {length, content.length + 100}) {
+        Files.write(segment, Arrays.copyOf(Arrays.copyOf(content, length), fileBytes));
+        MetadataLogScan scan = scanLog();
+        assertThat(scan.findCorruptFile()).isEmpty();
+        scan.discardInvalidData();
+        assertThat(segment).hasSize(validBytes);
+      }
+    }
+  }
+
+  @Test
+  void findsAMissingSegmentUnlessASnapshotCoversIt() throws IOException {
+    writeSegment(directory, 0, THREE_RECORDS);
+    Path segment = writeSegment(directory, 6, THREE_RECORDS);
+    assertThat(scanLog().findCorruptFile()).contains(segment);
+
+    writeSnapshot(directory, 6);
+    assertThat(scanLog().findCorruptFile()).isEmpty();
+    assertThat(scanLog().getValidEnd().nextOffset()).isEqualTo(9);
+  }
+
+  @Test
+  void discardsACorruptSnapshotOnlyIfOtherFilesCoverIt() throws IOException {
+    writeSegment(directory, 3, THREE_RECORDS);
+    Path snapshot = writeSnapshot(directory, 5, THREE_RECORDS);
+    flipBit(snapshot, Files.size(snapshot) / 2);
+    assertThat(scanLog().findCorruptFile()).contains(snapshot);
+
+    Path earlierSnapshot = writeSnapshot(directory, 3, THREE_RECORDS);
+    assertThat(scanLog().findCorruptFile()).isEmpty();
+    scanLog().discardInvalidData();
+    assertThat(MetadataSegments.listSnapshots(directory)).containsExactly(earlierSnapshot);
+  }
+
+  @Test
+  void findsATruncatedSnapshotOfAnyLength() throws IOException {
+    writeSegment(directory, 3, THREE_RECORDS);
+    Path snapshot = writeSnapshot(directory, 3, THREE_RECORDS);
+    byte[] content = Files.readAllBytes(snapshot);
+    for (int length = 0; length < content.length; length++) {
+      Files.write(snapshot, Arrays.copyOf(content, length));
+      assertThat(scanLog().findCorruptFile()).as("length %d", length).contains(snapshot);
+    }
+  }
+
+  @Test
+  void trimsACorruptBatchOnlyIfASnapshotCoversIt() throws IOException {
+    Path segment = writeSegment(directory, 0, THREE_RECORDS);
+    flipBit(segment, Files.size(segment) / 2);
+    writeSnapshot(directory, 1);
+    assertThat(scanLog().trimCorruptPrefix()).isFalse();
+
+    writeSnapshot(directory, 2);
+    assertThat(scanLog().trimCorruptPrefix()).isTrue();
+    assertThat(scanLog().hasInvalidSegment()).isFalse();
+    assertThat(scanLog().getValidEnd().nextOffset()).isEqualTo(3);
+  }
+
+  private MetadataLogScan scanLog() throws IOException {
+    return new MetadataLogScan(directory);
+  }
+}
