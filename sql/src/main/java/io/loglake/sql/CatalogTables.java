@@ -8,9 +8,11 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.PostgresType;
+import io.loglake.sql.SystemSchema.Dependency;
 import io.loglake.sql.binder.ViewDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,10 @@ final class CatalogTables {
   /** View identifiers descend from here, so they do not meet those of tables. */
   private static final long LAST_VIEW_OID = Integer.MAX_VALUE;
 
+  /** The columns of {@code system.relations} other than {@code row_count}. */
+  private static final Set<Integer> RELATION_DEFINITION_COLUMN_INDEXES =
+      Set.of(0, 1, 2, 3, 5, 6, 7);
+
   private final SystemSchema systemSchema;
 
   CatalogTables(SystemSchema systemSchema) {
@@ -33,10 +39,12 @@ final class CatalogTables {
     systemSchema.defineTable(
         "relations",
         "schema_name text, table_name text, table_oid oid, column_count int4, row_count int8, options text[], is_view bool, definition text",
+        Dependency.createForDefinitionColumns(RELATION_DEFINITION_COLUMN_INDEXES),
         this::streamRelations);
     systemSchema.defineTable(
         "columns",
         "schema_name text, table_name text, table_oid oid, column_name text, ordinal_position int4, data_type text, is_nullable bool, is_hidden bool, column_role text, type_oid oid, type_modifier int4",
+        Dependency.DEFINITIONS,
         this::streamColumns);
   }
 
@@ -44,9 +52,13 @@ final class CatalogTables {
     systemSchema.defineTable(
         "write_grants",
         "user_name text, table_name text, privilege text",
+        Dependency.DEFINITIONS,
         CatalogTables::streamWriteGrants);
     systemSchema.defineTable(
-        "grants", "user_name text, table_name text, table_oid oid", CatalogTables::streamGrants);
+        "grants",
+        "user_name text, table_name text, table_oid oid",
+        Dependency.DEFINITIONS,
+        CatalogTables::streamGrants);
   }
 
   private Stream<List<@Nullable Object>> streamRelations(StatementEnvironment environment) {

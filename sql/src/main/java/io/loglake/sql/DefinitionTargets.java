@@ -10,6 +10,7 @@ import io.loglake.sql.parser.Command;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,15 +23,17 @@ import java.util.stream.Stream;
 final class DefinitionTargets {
   private final DefinitionBatch batch;
 
-  /** The transaction's own views and users get other ids in each batch. */
-  private final long lastCommittedViewId;
+  /**
+   * The transaction's own views and users get other ids in each batch. This is read before the
+   * first CREATE VIEW only, because a batch that has read it depends on every new view.
+   */
+  private OptionalLong lastCommittedViewId = OptionalLong.empty();
 
   private final Set<String> createdUserNames = new HashSet<>();
 
   /** {@code batch} must have no changes yet. */
   DefinitionTargets(DefinitionBatch batch) {
     this.batch = batch;
-    lastCommittedViewId = ViewDirectory.getLastViewId(batch);
   }
 
   /**
@@ -62,6 +65,9 @@ final class DefinitionTargets {
 
   private boolean visitTargets(
       Command.Definition command, BooleanSupplier application, Consumer<String> visitor) {
+    if (command instanceof Command.CreateView && lastCommittedViewId.isEmpty()) {
+      lastCommittedViewId = OptionalLong.of(ViewDirectory.getLastViewId(batch));
+    }
     streamTargetIds(command).forEach(visitor);
     boolean isApplied = application.getAsBoolean();
     if (command instanceof Command.CreateView create) {
@@ -151,8 +157,8 @@ final class DefinitionTargets {
   }
 
   private String formatViewId(long viewId) {
-    return viewId > lastCommittedViewId
-        ? "new-view/" + (viewId - lastCommittedViewId)
+    return viewId > lastCommittedViewId.orElse(Long.MAX_VALUE)
+        ? "new-view/" + (viewId - lastCommittedViewId.getAsLong())
         : "view/" + viewId;
   }
 }

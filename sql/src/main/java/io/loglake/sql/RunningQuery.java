@@ -1,5 +1,6 @@
 package io.loglake.sql;
 
+import com.google.common.collect.Comparators;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.Batch;
@@ -69,19 +70,24 @@ final class RunningQuery implements BatchStream {
   /**
    * As {@link #startQuery}, but suspends the timeout from the end of {@code planner} to the first
    * read. Workers receive the deadline, so that read calls the opener that {@code planner} returns.
+   * The user's TIME LIMIT keeps running, because the query holds a snapshot and memory meanwhile.
    */
   synchronized void startDeferredQuery(Function<PlanRunner, Supplier<BatchStream>> planner) {
     startQuery(
         _ -> {
           Supplier<BatchStream> opener = planner.apply(runner);
-          // A plan of only system tables has no worker, and selects its snapshot when it opens.
+          // A plan of only system tables has no worker that would receive the deadline.
           boolean hasSnapshot = environment.findSnapshotId() != null;
           BatchStream openedRows = hasSnapshot ? rows : opener.get();
           Objects.requireNonNull(timeout).cancel();
           Duration remainingTimeout = runner.getRemainingTimeout();
+          findRemainingTimeLimit().ifPresent(this::startTimeout);
           firstReadAction =
               () -> {
-                runner.setRemainingTimeout(remainingTimeout);
+                Objects.requireNonNull(timeout).cancel();
+                runner.setRemainingTimeout(
+                    Comparators.min(
+                        remainingTimeout, findRemainingTimeLimit().orElse(remainingTimeout)));
                 startTimeout();
                 rows = hasSnapshot ? opener.get() : openedRows;
               };
@@ -90,9 +96,19 @@ final class RunningQuery implements BatchStream {
   }
 
   private void startTimeout() {
-    timeout =
-        new Timeout(
-            runner.getRemainingTimeout(), () -> abortQuery(PlanRunner.createTimeoutError()));
+    startTimeout(runner.getRemainingTimeout());
+  }
+
+  private void startTimeout(Duration delay) {
+    timeout = new Timeout(delay, () -> abortQuery(PlanRunner.createTimeoutError()));
+  }
+
+  /** Returns nothing if the user has no TIME LIMIT. */
+  private Optional<Duration> findRemainingTimeLimit() {
+    long limitMillis = environment.getUser().timeLimitMillis();
+    return limitMillis == 0
+        ? Optional.empty()
+        : Optional.of(Duration.ofMillis(limitMillis).minusNanos(System.nanoTime() - startNanos));
   }
 
   /** Runs {@code action} as a query without a result. Once it returns, no abort is recorded. */

@@ -112,21 +112,23 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
         .toList();
   }
 
-  /** As {@link #listReadableTables}, for a system table that describes their rows. */
-  List<TableSnapshot> readTableContents() {
-    List<TableSnapshot> tables = listReadableTables();
+  /** Records a read of every readable table's rows. Does not open a snapshot that may expire. */
+  void recordTableContentsRead() {
+    recordReadableRelationListing();
     if (pinnedSnapshotId.isEmpty()) {
-      tables.forEach(table -> reads.addTableId(table.getDefinition().tableId()));
+      getDefinitionSnapshot().getTables().stream()
+          .map(table -> table.getDefinition().tableId())
+          .filter(this::canReadTable)
+          .forEach(reads::addTableId);
     }
-    return tables;
   }
 
-  /** As {@link #readTableContents}, for a read of the tables' rejected records. */
+  /** As {@link #listReadableTables}, for a read of the tables' rejected records. */
   List<TableSnapshot> readRejectedRecordTables() {
     if (pinnedSnapshotId.isEmpty()) {
       reads.recordRejectedRecordsRead();
     }
-    return readTableContents();
+    return listReadableTables();
   }
 
   List<ViewDefinition> listReadableViews() {

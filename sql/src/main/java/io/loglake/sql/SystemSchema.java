@@ -12,22 +12,47 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The registry of system tables. The order of definition determines their OIDs. */
+/**
+ * The registry of system tables. The order of definition determines their OIDs. Unless it declares
+ * another {@link Dependency}, a system table counts as a read of the rows of every table.
+ */
 final class SystemSchema {
   private static final long FIRST_SYSTEM_TABLE_OID = 12001;
 
   private final Map<String, Table> tables = new LinkedHashMap<>();
 
+  /** What a system table reads from the statement's snapshot. */
+  record Dependency(boolean readsSnapshot, Predicate<List<Integer>> readsContents) {
+    static final Dependency CONTENTS = new Dependency(true, _ -> true);
+
+    /** The listings of {@link StatementEnvironment} record which definitions are read. */
+    static final Dependency DEFINITIONS = new Dependency(true, _ -> false);
+
+    /** The state of nodes or sessions, which is available without a catalog majority. */
+    static final Dependency NONE = new Dependency(false, _ -> false);
+
+    /**
+     * {@link #DEFINITIONS} for a plan that reads only {@code columnIndexes}, else {@link
+     * #CONTENTS}.
+     */
+    static Dependency createForDefinitionColumns(Set<Integer> columnIndexes) {
+      return new Dependency(true, indexes -> !columnIndexes.containsAll(indexes));
+    }
+  }
+
   record Table(
       long oid,
       List<String> names,
       List<DataType> types,
-      BiFunction<StatementEnvironment, List<ColumnReference>, Relation> source) {}
+      Dependency dependency,
+      BiFunction<StatementEnvironment, List<ColumnReference>, Relation.Source> source) {}
 
   Map<String, Table> getTables() {
     return Collections.unmodifiableMap(tables);
@@ -41,17 +66,45 @@ final class SystemSchema {
               List<ColumnReference> outputs =
                   table.types().stream().map(allocator::createColumn).toList();
               return new BoundQuery(
-                  table.source().apply(environment, outputs), table.names(), outputs);
+                  bindSource(table, environment, outputs), table.names(), outputs);
             });
+  }
+
+  /** Selects the snapshot now, and records the read when the plan's columns are known. */
+  private static Relation bindSource(
+      Table table, StatementEnvironment environment, List<ColumnReference> outputs) {
+    if (table.dependency().readsSnapshot()) {
+      var _ = environment.getDefinitionSnapshot();
+    }
+    Relation.Source source = table.source().apply(environment, outputs);
+    return new Relation.Source(
+        outputs,
+        source.rowCount(),
+        source.readsLiveState(),
+        indexes -> {
+          if (table.dependency().readsContents().test(indexes)) {
+            environment.recordTableContentsRead();
+          }
+          return source.opener().apply(indexes);
+        });
   }
 
   void defineTable(
       String name,
       String columns,
       Function<StatementEnvironment, Stream<List<@Nullable Object>>> rows) {
+    defineTable(name, columns, Dependency.CONTENTS, rows);
+  }
+
+  void defineTable(
+      String name,
+      String columns,
+      Dependency dependency,
+      Function<StatementEnvironment, Stream<List<@Nullable Object>>> rows) {
     defineSource(
         name,
         columns,
+        dependency,
         (environment, outputs) ->
             Relation.createSource(outputs, 1000, true, () -> rows.apply(environment).iterator()));
   }
@@ -59,7 +112,8 @@ final class SystemSchema {
   void defineSource(
       String name,
       String columns,
-      BiFunction<StatementEnvironment, List<ColumnReference>, Relation> source) {
+      Dependency dependency,
+      BiFunction<StatementEnvironment, List<ColumnReference>, Relation.Source> source) {
     List<String[]> pairs = Stream.of(columns.split(", ")).map(column -> column.split(" ")).toList();
     tables.put(
         name,
@@ -67,6 +121,7 @@ final class SystemSchema {
             FIRST_SYSTEM_TABLE_OID + tables.size(),
             pairs.stream().map(pair -> pair[0]).toList(),
             pairs.stream().map(pair -> TypeNames.resolveType(pair[1])).toList(),
+            dependency,
             source));
   }
 

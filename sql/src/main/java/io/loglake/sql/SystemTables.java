@@ -11,6 +11,7 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.engine.memory.Cancellation;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.sql.SystemSchema.Dependency;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.parser.StatementParser;
 import io.loglake.sql.plan.ColumnAllocator;
@@ -49,6 +50,7 @@ final class SystemTables {
     schema.defineTable(
         "keywords",
         "word text",
+        Dependency.NONE,
         _ -> StatementParser.listReservedWords().stream().map(word -> createRow(word)));
     defineClusterTables(objectStore, sessions, ingest);
     defineQueryTable("recent_queries", sessions, RECENT_QUERY_COUNT);
@@ -56,6 +58,7 @@ final class SystemTables {
     schema.defineTable(
         "cursors",
         "name text",
+        Dependency.NONE,
         environment -> environment.listCursorNames().stream().map(name -> createRow(name)));
   }
 
@@ -103,11 +106,12 @@ final class SystemTables {
     schema.defineSource(
         "tables",
         "table_name text, table_oid oid, row_count int8, file_count int8, size_bytes int8, rejected_count int8, last_commit_at timestamptz, max_time timestamp, options map",
+        Dependency.createForDefinitionColumns(TABLE_DEFINITION_COLUMN_INDEXES),
         this::createTableSummarySource);
   }
 
-  /** A plan that reads only the tables' definitions does not depend on their rows. */
-  private Relation createTableSummarySource(
+  /** A plan that reads only the tables' definitions also answers during a replay. */
+  private Relation.Source createTableSummarySource(
       StatementEnvironment environment, List<ColumnReference> outputs) {
     return new Relation.Source(
         outputs,
@@ -118,16 +122,15 @@ final class SystemTables {
               TABLE_DEFINITION_COLUMN_INDEXES.containsAll(indexes)
                   ? environment.listReadableTables()
                   : readCompleteTables(environment);
-          var source =
-              (Relation.Source)
-                  Relation.createSource(
-                      outputs, tables.size(), true, () -> streamTableSummaries(tables).iterator());
+          Relation.Source source =
+              Relation.createSource(
+                  outputs, tables.size(), true, () -> streamTableSummaries(tables).iterator());
           return source.opener().apply(indexes);
         });
   }
 
   private static List<TableSnapshot> readCompleteTables(StatementEnvironment environment) {
-    return environment.readTableContents().stream()
+    return environment.listReadableTables().stream()
         .map(table -> ReplayCheck.requireComplete(environment, table))
         .toList();
   }
@@ -138,6 +141,7 @@ final class SystemTables {
     schema.defineTable(
         "nodes",
         "node_id text, role text, zone text, state text, address text, core_count int4",
+        Dependency.NONE,
         _ ->
             catalog.getNodes().stream()
                 .flatMap(
@@ -156,6 +160,7 @@ final class SystemTables {
     schema.defineTable(
         "users",
         "user_name text, role text, query_limit int4, time_limit_ms int8, memory_limit_bytes int8",
+        Dependency.DEFINITIONS,
         environment ->
             environment.listAccounts().stream()
                 .map(
@@ -169,6 +174,7 @@ final class SystemTables {
     schema.defineTable(
         "settings",
         "name text, setting text",
+        Dependency.NONE,
         environment ->
             SessionParameters.listNames().stream()
                 .map(
@@ -196,6 +202,7 @@ final class SystemTables {
     schema.defineSource(
         "rejected_records",
         "table_name text, source_partition int4, source_offset int8, reason text, payload bytea, arrival_time timestamptz",
+        Dependency.CONTENTS,
         (environment, outputs) ->
             new Relation.Source(
                 outputs,
@@ -217,6 +224,7 @@ final class SystemTables {
         name,
         "query_id text, user_name text, sql_text text, state text, snapshot_id int8, elapsed_ms int8, cpu_ms int8, rows_scanned int8, files_scanned int8, remote_bytes int8, "
             + "started_at timestamptz, cache_hits int8, cache_misses int8, error_code text, error_message text, node_id text, pid int4",
+        Dependency.NONE,
         environment ->
             sessions.listQueries(maxFinishedCount, environment::reserveMemory).stream()
                 .map(query -> describeQuery(query, environment.getUser())));
@@ -232,11 +240,8 @@ final class SystemTables {
    * earlier one.
    */
   private Stream<List<@Nullable Object>> streamSnapshots(StatementEnvironment environment) {
-    var _ = environment.readTableContents();
     long lastSnapshotId =
-        environment.getParameters().getSnapshotId().isPresent()
-            ? Long.MAX_VALUE
-            : environment.getSnapshot().getSnapshotId();
+        environment.isSnapshotPinned() ? Long.MAX_VALUE : environment.getSnapshot().getSnapshotId();
     return filterByTable(environment, catalog.listSnapshots(), Catalog.SnapshotSummary::tableId)
         .filter(commit -> commit.snapshotId() <= lastSnapshotId)
         .map(

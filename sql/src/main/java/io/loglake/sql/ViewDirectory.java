@@ -18,7 +18,7 @@ import java.util.function.Function;
 /** The views, each stored as JSON in the catalog property {@code view/<name>}. Thread-safe. */
 final class ViewDirectory {
   private static final String KEY_PREFIX = "view/";
-  private static final String LAST_ID_KEY = "last-view-id";
+  static final String LAST_ID_KEY = "last-view-id";
   private static final PropertyLimit LIMIT =
       new PropertyLimit(KEY_PREFIX, "view definitions", 32 << 20);
 

@@ -4,6 +4,8 @@ import com.google.common.reflect.Reflection;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Map;
@@ -24,6 +26,11 @@ final class InterceptedCatalog {
 
   final AtomicReference<Runnable> preCommitHook = new AtomicReference<>(() -> {});
   final Set<CatalogSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+
+  /** The keys that the builders of committed batches have passed to {@code findProperty}. */
+  final Set<Object> batchPropertyKeys = ConcurrentHashMap.newKeySet();
+
+  boolean hasExpiredSnapshots;
   int quorumReadCount;
   private final Catalog delegate;
   private Map<String, Catalog.Property> users = Map.of();
@@ -43,14 +50,36 @@ final class InterceptedCatalog {
         quorumReadCount++;
         users = Map.copyOf(delegate.getProperties(UserAccount.KEY_PREFIX));
       }
-      case "changeDefinitions" ->
-          arguments[0] =
-              ((Consumer<DefinitionBatch>) arguments[0])
-                  .andThen(_ -> preCommitHook.getAndSet(() -> {}).run());
+      case "openSnapshot" -> {
+        if (hasExpiredSnapshots) {
+          throw new LogLakeException(
+              ErrorCode.SNAPSHOT_EXPIRED, "Expired: snapshotId=" + arguments[0]);
+        }
+      }
+      case "changeDefinitions" -> {
+        var builder = (Consumer<DefinitionBatch>) arguments[0];
+        arguments[0] =
+            (Consumer<DefinitionBatch>)
+                batch -> {
+                  builder.accept(trackBatch(batch));
+                  preCommitHook.getAndSet(() -> {}).run();
+                };
+      }
       default -> {}
     }
     Object result = invokeMethod(delegate, method, arguments);
     return result instanceof CatalogSnapshot snapshot ? trackSnapshot(snapshot) : result;
+  }
+
+  private DefinitionBatch trackBatch(DefinitionBatch batch) {
+    return Reflection.newProxy(
+        DefinitionBatch.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("findProperty")) {
+            batchPropertyKeys.add(arguments[0]);
+          }
+          return invokeMethod(batch, method, arguments);
+        });
   }
 
   private CatalogSnapshot trackSnapshot(CatalogSnapshot snapshot) {

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.config.Settings;
+import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
@@ -61,6 +62,66 @@ final class StatementLifecycleTest {
     assertThat(result.failure())
         .succeedsWithin(TIMEOUT)
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.QUERY_CANCELED);
+  }
+
+  @Test
+  void releasesTheSnapshotOfAnUnreadDeferredQueryAtTheTimeLimit() {
+    fixture.queryRows("TABLE events");
+    fixture.queryRows("CREATE USER ada PASSWORD 'secret' TIME LIMIT '2s'");
+    SqlSession limited = service.openSession("ada", Map.of());
+
+    SqlSession.Result result =
+        limited.prepareStatement("TABLE events", List.of()).executeDeferred(List.of());
+
+    assertThat(result.failure())
+        .succeedsWithin(TIMEOUT)
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.QUERY_CANCELED);
+    await().atMost(TIMEOUT).until(catalog.openSnapshots::isEmpty);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"system.tables", "system.users", "information_schema.columns"})
+  void selectsTheSnapshotOfADeferredSystemQueryBeforeItsFirstRead(String tableName) {
+    String sql = "TABLE " + tableName;
+    int expectedRowCount = queryRows(session, sql).size();
+    SqlSession.Result result = session.prepareStatement(sql, List.of()).executeDeferred(List.of());
+    fixture.queryRows("CREATE TABLE later (a INTEGER)");
+    fixture.queryRows("CREATE USER ada PASSWORD 'secret'");
+
+    assertThat(result.rows().readAll().stream().mapToInt(Batch::rowCount).sum())
+        .isEqualTo(expectedRowCount);
+    assertThat(catalog.openSnapshots).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"queries", "recent_queries", "nodes", "settings", "cursors", "keywords"})
+  void readsTheStateOfNodesWithoutAQuorumRead(String tableName) {
+    int expectedReadCount = catalog.quorumReadCount;
+
+    queryRows(session, "TABLE system." + tableName);
+
+    assertThat(catalog.quorumReadCount).isEqualTo(expectedReadCount);
+  }
+
+  @Test
+  void listsSnapshotsAfterThePinnedOneHasExpired() {
+    List<String> expectedRows = queryRows(session, "TABLE system.snapshots");
+    queryRows(
+        session,
+        "SET snapshot_id = " + queryRows(session, "SELECT current_snapshot_id()").getFirst());
+    catalog.hasExpiredSnapshots = true;
+
+    assertErrorCode(session, "TABLE events", ErrorCode.SNAPSHOT_EXPIRED);
+    assertThat(queryRows(session, "TABLE system.snapshots")).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void readsNoViewIdInABatchWithoutViews() {
+    queryRows(session, "BEGIN");
+    queryRows(session, "CREATE TABLE later (a INTEGER)");
+    queryRows(session, "COMMIT");
+
+    assertThat(catalog.batchPropertyKeys).isNotEmpty().doesNotContain(ViewDirectory.LAST_ID_KEY);
   }
 
   @Test

@@ -68,6 +68,10 @@ final class TransactionBindingTest {
           BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT has_table_privilege('ann', 't', 'SELECT') | GRANT SELECT ON t TO ann | INSERT INTO t VALUES (1); COMMIT
           BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1; DROP USER IF EXISTS bob | CREATE USER bob PASSWORD 'secret' | INSERT INTO t VALUES (1); COMMIT
           BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE system.snapshots | ALTER TABLE u SET (retention = '30d') | INSERT INTO t VALUES (1); COMMIT
+          BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT row_count FROM system.relations; TRUNCATE t | ALTER TABLE t SET (retention = '30d') | COMMIT
+          BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 FROM pg_class WHERE reltuples = 0; TRUNCATE t | ALTER TABLE t SET (retention = '30d') | COMMIT
+          BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM system.files; TRUNCATE t | ALTER TABLE t SET (retention = '30d') | COMMIT
+          BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT current_snapshot_id('u') | DROP TABLE u | INSERT INTO t VALUES (1); COMMIT
           """)
   void failsIfANameStandsForSomethingElse(
       String earlierSql, String concurrentSql, String laterSql) {
@@ -111,6 +115,9 @@ final class TransactionBindingTest {
           SERIALIZABLE; TABLE t; DROP USER IF EXISTS bob; INSERT INTO t VALUES (1) | CREATE USER bobby PASSWORD 'secret'
           REPEATABLE READ; TABLE system.users; INSERT INTO t VALUES (1) | CREATE USER bob PASSWORD 'secret'
           REPEATABLE READ; SELECT table_name FROM system.tables; TRUNCATE t | ALTER TABLE t SET (retention = '30d')
+          REPEATABLE READ; SELECT relname, oid::regclass FROM pg_class; TABLE information_schema.tables; TABLE information_schema.columns; TRUNCATE t | ALTER TABLE t SET (retention = '30d')
+          REPEATABLE READ; SELECT a.relname FROM pg_class a JOIN pg_class b USING (oid); TABLE pg_tables; TRUNCATE t | ALTER TABLE t SET (retention = '30d')
+          SERIALIZABLE; TABLE system.queries; TABLE system.nodes; TABLE pg_settings; INSERT INTO t VALUES (1) | DROP TABLE u
           """)
   void commitsBesideAChangeThatItDoesNotDependOn(String script, String concurrentSql) {
     executeScript(session, "BEGIN ISOLATION LEVEL " + script);

@@ -199,9 +199,10 @@ final class FunctionBinder {
                   requireText(arguments.getFirst(), name)
                       .map(
                           table ->
+                              // findRelationOid records the read of the table's existence.
                               environment
-                                  .getSnapshot()
-                                  .findTable(table)
+                                  .findRelationOid(table)
+                                  .flatMap(_ -> environment.getSnapshot().findTable(table))
                                   .map(_ -> environment.getSnapshot().getSnapshotId())
                                   .orElseThrow(
                                       () ->

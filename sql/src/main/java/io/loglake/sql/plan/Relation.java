@@ -112,7 +112,7 @@ public sealed interface Relation {
   }
 
   /** Returns a source that iterates over {@code rows} each time the plan reads it. */
-  static Relation createSource(
+  static Source createSource(
       List<ColumnReference> outputs,
       long rowCount,
       boolean readsLiveState,
