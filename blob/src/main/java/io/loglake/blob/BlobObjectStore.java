@@ -24,7 +24,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -93,10 +92,7 @@ public final class BlobObjectStore implements ObjectStore {
     return listTargetNodes(path).stream().anyMatch(node -> peers.getPeer(node).isLocal());
   }
 
-  /**
-   * Every node gets an equal share of the replicas, so the fullest one decides. Nodes of one host
-   * count as sharing a disk.
-   */
+  /** Nodes of one host count as sharing a disk. */
   @Override
   public CompletableFuture<Long> fetchSpareBytes() {
     return runBlocking(
@@ -112,16 +108,17 @@ public final class BlobObjectStore implements ObjectStore {
                   .values();
           Multiset<String> hosts =
               ImmutableMultiset.copyOf(Lists.transform(nodes, BlobObjectStore::getHost));
-          LongSummaryStatistics spareBytes = new LongSummaryStatistics();
+          List<SpareCapacity.Disk> disks = new ArrayList<>();
           for (NodeInfo node : nodes) {
             if (responses.get(node.nodeId()) instanceof StatResponse disk) {
-              spareBytes.accept(
-                  Math.max(0, disk.availableBytes() - disk.reservedBytes())
-                      / hosts.count(getHost(node)));
+              disks.add(
+                  new SpareCapacity.Disk(
+                      node.zone(),
+                      Math.max(0, disk.availableBytes() - disk.reservedBytes())
+                          / hosts.count(getHost(node))));
             }
           }
-          return (long)
-              ((double) spareBytes.getMin() * spareBytes.getCount() / placement.getReplicaCount());
+          return SpareCapacity.computeSpareBytes(disks, placement.getReplicaCount());
         });
   }
 
