@@ -5,12 +5,11 @@
 **How it showed.** An 18 s export of 65 MB failed with `58030` about 10 s after SIGTERM of another query node, in both runs, although
 `server.shutdown_timeout` is 30 s.
 
-**Cause.** A worker serves other coordinators for a fixed 10 s (`QueryService.DRAIN_TIMEOUT`), and a result that has streamed past 16 MiB cannot restart.
+**Cause.** A worker served other coordinators for a fixed 10 s, and a result that has streamed past 16 MiB cannot restart.
 
-**Fix.** None: this is a documented limit, and the error is clean. 48cf409 has the same 10 s, and its architecture.md says that the loss of a worker fails
-such a query. Its operations.md said "no query fails" without that exception; today's states it. A longer drain was not tried. It would add to
-`server.shutdown_timeout`, after which all services together have 30 s to close.
+**Fix.** It serves them until `server.shutdown_timeout` after SIGTERM, and for at least 10 s as before. The time that the node's own clients took is subtracted, so the
+limit for the whole shutdown is unchanged. During the drain it keeps dropping the outputs of dead coordinators, which would otherwise prolong it.
 
-**Test.** `QueryLifecycleTest.completesAnExportThatOutlivesTheDrainOfAWorker`, expected to fail.
+**Test.** `QueryLifecycleTest.completesAnExportThatOutlivesTheDrainOfAWorker`. `retriesATaskThatOutlivesTheDrainOfItsWorker` sets the timeout to 0, and so keeps its drain of 10 s.
 
-**Cost.** Such an export must be repeated.
+**Cost.** An open cursor on another node delays the exit by up to 30 s instead of 10. An export that outlasts the timeout still fails, like a statement of the stopping node.

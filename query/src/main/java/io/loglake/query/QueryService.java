@@ -1,5 +1,6 @@
 package io.loglake.query;
 
+import com.google.common.collect.Comparators;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.BackgroundThreads;
@@ -75,6 +76,15 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
           "query.warm_standbys",
           "true",
           "Whether spare cache memory holds standby shards, which then take scans from owners with longer queues.");
+
+  /** The server's listeners share it, and list it among their settings. */
+  public static final Setting<Duration> SHUTDOWN_TIMEOUT =
+      Setting.ofDuration(
+              "server.shutdown_timeout",
+              "30s",
+              "Time that running statements get to finish after SIGTERM.")
+          .requireRange("0s", "365d");
+
   public static final List<Setting<?>> SETTINGS =
       Stream.<Setting<?>>concat(
               Stream.of(
@@ -97,11 +107,14 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
 
   private static final Duration POOL_RESIZE_INTERVAL = Duration.ofMillis(200);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Tasks get this long even if the node's own clients have used up the shutdown timeout. */
+  private static final Duration MIN_DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
   private final String nodeId;
   private final Catalog catalog;
   private final long heapBytes;
+  private final Duration shutdownTimeout;
   private final MemoryPool memory;
   private final ScanService scans;
   private final ShardOwnership ownership;
@@ -126,6 +139,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
     long poolBytes = (long) (node.heapBytes() * QUERY_HEAP_SHARE);
     long maxMemoryBytes = node.settings().get(MAX_MEMORY);
     heapBytes = node.heapBytes();
+    shutdownTimeout = node.settings().get(SHUTDOWN_TIMEOUT);
     memory =
         new MemoryPool(
             poolBytes,
@@ -298,13 +312,22 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
             TimeUnit.MILLISECONDS);
   }
 
-  /** Waits a bounded time for the tasks of other coordinators, then stops. */
   @Override
   public void close() {
+    close(Duration.ZERO);
+  }
+
+  /**
+   * Serves the running queries of other coordinators for the rest of {@link #SHUTDOWN_TIMEOUT}, of
+   * which {@code elapsedTime} has passed, then stops.
+   */
+  public void close(Duration elapsedTime) {
     timers.shutdownNow();
     worker.startDraining();
-    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    Duration drainTimeout = Comparators.max(MIN_DRAIN_TIMEOUT, shutdownTimeout.minus(elapsedTime));
+    long deadlineNanos = System.nanoTime() + drainTimeout.toNanos();
     while (!(worker.isIdle() && combiner.isIdle()) && System.nanoTime() < deadlineNanos) {
+      worker.getOutputs().releaseAbandoned();
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
     }
     worker.close();

@@ -11,7 +11,6 @@ import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.query.worker.Protocol;
 import io.loglake.sql.SqlSession;
-import io.loglake.testing.ExpectedFailure;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -41,7 +40,8 @@ class QueryLifecycleTest {
 
   @Test
   void retriesATaskThatOutlivesTheDrainOfItsWorker() throws InterruptedException {
-    try (TestCluster cluster = createCluster(directory, 2, Map.of())) {
+    try (TestCluster cluster =
+        createCluster(directory, 2, Map.of(QueryService.SHUTDOWN_TIMEOUT.key(), "0s"))) {
       AtomicBoolean isClosed = new AtomicBoolean();
       cluster.snapshotObserver =
           nodeId -> {
@@ -56,9 +56,7 @@ class QueryLifecycleTest {
     }
   }
 
-  /** It passes in a run in which the coordinator has already fetched the stopped node's output. */
   @Test
-  @ExpectedFailure(value = "N220", message = "The export failed with UNAVAILABLE", isRace = true)
   void completesAnExportThatOutlivesTheDrainOfAWorker() throws InterruptedException {
     try (TestCluster cluster = createCluster(directory, 2, Map.of());
         BatchStream rows =

@@ -501,9 +501,14 @@ public final class Node implements AutoCloseable {
   public void close() {
     boolean wasServing = isServing;
     isServing = false;
+    long startNanos = System.nanoTime();
     for (AutoCloseable service = services.poll(); service != null; service = services.poll()) {
       try {
-        service.close();
+        if (service instanceof QueryService queries) {
+          queries.close(Duration.ofNanos(System.nanoTime() - startNanos));
+        } else {
+          service.close();
+        }
       } catch (Exception failure) {
         LOG.warn("Cannot close {}", service.getClass().getSimpleName(), failure);
       }

@@ -4,6 +4,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
+import io.loglake.query.QueryService;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -61,12 +62,7 @@ public final class ServerSettings {
               "2MiB",
               "Largest wire protocol message or HTTP request body.")
           .requireRange("1KiB", "1GiB");
-  public static final Setting<Duration> SHUTDOWN_TIMEOUT =
-      Setting.ofDuration(
-              "server.shutdown_timeout",
-              "30s",
-              "Time that running statements get to finish after SIGTERM.")
-          .requireRange("0s", "365d");
+  public static final Setting<Duration> SHUTDOWN_TIMEOUT = QueryService.SHUTDOWN_TIMEOUT;
   public static final Setting<Duration> WARM_UP_TIMEOUT =
       Setting.ofDuration(
           "server.warm_up_timeout",
