@@ -5,4 +5,5 @@
 - **Cause:** The check for an emptied catalog ran only when a name was resolved. `SET` also compared the id by itself.
 - **Fix:** `openSnapshot` runs that check before it reports an unknown id, and `SET` relies on it.
 - **Test:** `EmptiedCatalogCheckTest`.
+- **Open transactions:** The tester also saw `22023` in a transaction that was open before the catalog was emptied, and at its `COMMIT`. A model developer ran 18 such cases on the real programs after the fix, at two isolation levels: each failure was `58030`.
 - **Cost:** None.
