@@ -4,10 +4,12 @@
 
 **How it showed.** After all blob nodes have stopped and three stay down, every write fails with "No admitted blob disk", also for tables whose files are all readable.
 
-**Cause.** A disk is admitted once no file is unavailable, or a live peer is admitted. After a cold start no peer is, and one file on just the three dead nodes blocks every disk.
-The rule exists because that state looks like a rollback of all disks ([design](../design/blob-disk-admission.md)).
+**Cause.** A disk was admitted once no file was unavailable, or a live peer was admitted. After a cold start no peer is, and one file on just the three dead nodes blocked every disk.
+That state looked like a rollback of all disks, because nothing on a disk showed its age.
 
-**Fix.** None yet. Writes continue once one of the three returns, or with `blob.accept_data_loss`. A fix must tell intact disks from rolled-back ones:
-`DiskAdmissionTest.rolledBackDisksAreNotAdmittedBeforeTheTargetsOfANewerObjectStart` expects the refusal after the same steps with two of five nodes, and rolls no disk back, so it must then do so.
+**Fix.** An admitted disk records the catalog's latest snapshot and backup. While a majority is live, the files of that snapshot no longer keep it from taking writes
+([design](../design/blob-disk-admission.md#a-cold-start-beside-dead-nodes-ch17), which also has the rejected options and what is still refused).
 
-**Test.** `MinorityFaultTest.acceptsWritesAfterAColdStartWithoutThreeOfSevenNodes`, expected to fail.
+**Cost.** Up to two small fsyncs a second on each blob disk.
+
+**Test.** `MinorityFaultTest.acceptsWritesAfterAColdStartWithoutThreeOfSevenNodes`. `refusesWritesAfterAColdStartOnCopiesThatAreOlderThanAnUnavailableObject` keeps the guarantee of K3 for a majority.

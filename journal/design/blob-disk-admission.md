@@ -113,3 +113,22 @@ did not need the override under the old rule do not need it after an upgrade.
 about 250 MB of requests. No disk can skip it, because a copy of a disk has the same state file as the original.
 
 **No fix.** Disk copies that hold every file of the catalog are valid disks. Returning to the originals later is then a rollback of all disks.
+
+## A cold start beside dead nodes (CH17)
+
+A file without a live replica has two explanations: its three nodes are down, or the live disks are copies from before its commit and its nodes have not started yet.
+The replicas cannot tell them apart, because a disk that is no target of the file has the same ones either way. So an admitted disk now also stores the catalog's
+*position*: incarnation, latest snapshot id and newest backup (`CatalogPositionRecorder`). A file of that position was committed while the disk was in service, so it says nothing about the disk's age,
+and is treated as it is beside an admitted peer. Every later file must still have a live replica, so a set of copies that lacks a commit is refused as before.
+
+| Option | Why not |
+|---|---|
+| Admit a majority | The first find above had five of eight nodes on copies. A majority is only a further condition, so that the first nodes of an ordinary start wait for their peers. |
+| Admit a disk that matches its witness | A copy matches if its node got no file since, and a reboot erases the witness. |
+| A token for each start, on the disk and in the catalog | A copy of a running disk has it. A periodic one costs a catalog commit per node and period, and still misses the last period. |
+| Admit after a timeout | It reopens K3 for a slow start. |
+
+**Cost.** One small write and fsync per disk when the position has changed, at most twice a second. A second pass over the manifests in a cold start with an unavailable file.
+
+**Still refused.** A file that was committed after every live disk last recorded its position, with all its nodes down: those disks have the bytes of copies from that time, so no rule can
+admit them and refuse K3. The same holds for a suspended catalog (N383). Also refused: a position whose snapshot has expired, and the first start after the upgrade, when no disk has one.

@@ -39,6 +39,7 @@ public final class BlobDisk {
   private final DiskWitness witness;
   private final Path stateFile;
   private final Path lostPathsFile;
+  private final Path positionFile;
   private final Settings settings;
   private final String previousNodeId;
   private volatile DiskState state;
@@ -55,6 +56,7 @@ public final class BlobDisk {
     // The file is among the replicas, so that it cannot outlive them.
     stateFile = store.getObjectDirectory().resolve(".disk-state");
     lostPathsFile = stateFile.resolveSibling(".lost-objects");
+    positionFile = stateFile.resolveSibling(".catalog-position");
     lostPaths =
         Files.exists(lostPathsFile)
             ? Set.copyOf(Files.readAllLines(lostPathsFile, StandardCharsets.ISO_8859_1))
@@ -194,6 +196,39 @@ public final class BlobDisk {
     lostPaths = Set.copyOf(paths);
   }
 
+  /** Returns the last position of the catalog that this disk has seen while it was admitted. */
+  Optional<DiskCatalog.Position> readCatalogPosition() {
+    try {
+      return decodeWithChecksum(Files.readAllBytes(positionFile), DiskCatalog.Position.class);
+    } catch (IOException exception) {
+      LOGGER.debug("The blob disk has no catalog position: file={}", positionFile, exception);
+      return Optional.empty();
+    }
+  }
+
+  /** Needs no atomic write: a damaged file only makes the node wait for an admitted peer. */
+  void writeCatalogPosition(DiskCatalog.Position position) throws IOException {
+    if (!wasEmptied()) {
+      DurableFiles.forceFile(Files.write(positionFile, encodeWithChecksum(position)));
+    }
+  }
+
+  private static byte[] encodeWithChecksum(Object value) {
+    byte[] json = Json.encode(value);
+    return Bytes.concat(
+        json, Ints.toByteArray(BlobProtocol.computeChecksum(ByteBuffer.wrap(json))));
+  }
+
+  /** Returns empty if the checksum does not match. */
+  private static <T> Optional<T> decodeWithChecksum(byte[] bytes, Class<T> type) {
+    int length = bytes.length - Integer.BYTES;
+    return length > 0
+            && ByteBuffer.wrap(bytes).getInt(length)
+                == BlobProtocol.computeChecksum(ByteBuffer.wrap(bytes, 0, length))
+        ? Optional.of(Json.decode(Arrays.copyOf(bytes, length), type))
+        : Optional.empty();
+  }
+
   private void updateState(DiskState updated) {
     if (!isSaved || !updated.equals(state)) {
       state = updated;
@@ -206,12 +241,8 @@ public final class BlobDisk {
     if (wasEmptied()) {
       return;
     }
-    byte[] json = Json.encode(state);
     try {
-      DurableFiles.writeFile(
-          stateFile,
-          Bytes.concat(
-              json, Ints.toByteArray(BlobProtocol.computeChecksum(ByteBuffer.wrap(json)))));
+      DurableFiles.writeFile(stateFile, encodeWithChecksum(state));
       isSaved = true;
       wasEverSaved = true;
     } catch (IOException exception) {
@@ -226,12 +257,10 @@ public final class BlobDisk {
   private DiskState readState(String nodeId) {
     boolean isCaughtUp = false;
     try {
-      byte[] bytes = Files.readAllBytes(stateFile);
-      int length = bytes.length - Integer.BYTES;
-      if (length > 0
-          && ByteBuffer.wrap(bytes).getInt(length)
-              == BlobProtocol.computeChecksum(ByteBuffer.wrap(bytes, 0, length))) {
-        return Json.decode(Arrays.copyOf(bytes, length), DiskState.class);
+      Optional<DiskState> stored =
+          decodeWithChecksum(Files.readAllBytes(stateFile), DiskState.class);
+      if (stored.isPresent()) {
+        return stored.get();
       }
       LOGGER.warn("The checksum of {} does not match", stateFile);
     } catch (NoSuchFileException _) {

@@ -120,6 +120,7 @@ public final class BlobService implements AutoCloseable {
   private final BlobDisk disk;
   private final Placement placement;
   private final DiskAdmission admission;
+  private final CatalogPositionRecorder positionRecorder;
   private final Supplier<ReplicaBackfill> backfillFactory;
   private final QuorumSynchronizer quorumSynchronizer;
   private final ReplicaStore store;
@@ -170,6 +171,7 @@ public final class BlobService implements AutoCloseable {
             placement,
             client,
             SingleStartOverride.findToken(context.settings(), ACCEPT_DATA_LOSS).orElse(null));
+    positionRecorder = new CatalogPositionRecorder(disk, catalog, admission);
     backfillFactory =
         () -> new ReplicaBackfill(disk, admission, server.getAddress(), placement, fetcher, client);
     backfill = backfillFactory.get();
@@ -197,6 +199,7 @@ public final class BlobService implements AutoCloseable {
     service.registerHandlers();
     service.repair.start();
     service.backfill.start();
+    service.positionRecorder.start();
     service.quorumSynchronizer.start(() -> service.backfill.findRegistration().isPresent());
     var _ =
         service.diskCheckExecutor.scheduleWithFixedDelay(
@@ -509,6 +512,7 @@ public final class BlobService implements AutoCloseable {
     backfill.close();
     repair.close();
     fetcher.close();
+    positionRecorder.close();
     for (ExecutorService pool : List.of(writePool, lookupPool, readPool, maintenancePool)) {
       com.google.common.util.concurrent.MoreExecutors.shutdownAndAwaitTermination(
           pool, Duration.ofSeconds(4));

@@ -8,6 +8,22 @@ import org.jspecify.annotations.Nullable;
 /** What a blob node needs from the catalog to verify its disk. Methods may block and throw. */
 public interface DiskCatalog {
   /**
+   * Identifies the required paths at one time. Disks store it.
+   *
+   * @param backupPath the newest backup file, or empty
+   */
+  record Position(String incarnationId, long snapshotId, String backupPath) {}
+
+  /** Returns the position of the local replica, or empty if it is not in service. Never blocks. */
+  Optional<Position> findPosition();
+
+  /**
+   * Passes the paths that were required at {@code position} to {@code visitor}. It omits those that
+   * the catalog cannot list, as after a restore or the expiry of the snapshot.
+   */
+  void visitPathsAt(Position position, Consumer<String> visitor);
+
+  /**
    * Passes the paths of the latest snapshot and of the newest backup file to {@code visitor}.
    *
    * @return the names of the unreadable metadata objects, whose paths were omitted

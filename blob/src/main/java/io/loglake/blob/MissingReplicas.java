@@ -36,6 +36,10 @@ record MissingReplicas(
     private final List<String> underReplicatedPaths = new ArrayList<>();
     private final Set<String> unavailablePaths = new TreeSet<>();
     private final Set<String> readinessOnlyPaths = new HashSet<>();
+
+    /** The unavailable paths that would be in an outage if a peer were admitted. */
+    private final Set<String> unconfirmedOutagePaths = new HashSet<>();
+
     private final boolean mayBeRolledBack;
     private long requiredCount;
 
@@ -56,12 +60,40 @@ record MissingReplicas(
                 addIfMissing(path);
               }));
       checkBatch();
+      confirmOutageByPosition(catalog);
       if (isPending || mayBeRolledBack) {
         checkReplacedPaths(catalog);
       }
       unavailablePaths.removeAll(census.getLostPaths());
       return new MissingReplicas(
           underReplicatedPaths, unavailablePaths, readinessOnlyPaths, requiredCount);
+    }
+
+    /**
+     * After a cold start no peer is admitted. An object is then no sign of a rollback if the disk
+     * was still in service after its commit. A minority of the nodes waits for the others instead.
+     */
+    private void confirmOutageByPosition(DiskCatalog catalog) {
+      if (!unconfirmedOutagePaths.isEmpty()
+          && census.isMajorityReachable()
+          && disk.readCatalogPosition().orElse(null) instanceof DiskCatalog.Position position) {
+        catalog.visitPathsAt(
+            position,
+            path -> {
+              if (unconfirmedOutagePaths.remove(path)) {
+                unavailablePaths.remove(path);
+                addOutagePath(path);
+              }
+            });
+      }
+    }
+
+    /** A rolled-back disk may have held the object by handoff. */
+    private void addOutagePath(String path) {
+      if (mayBeRolledBack) {
+        unavailablePaths.add(path);
+        readinessOnlyPaths.add(path);
+      }
     }
 
     /**
@@ -93,10 +125,12 @@ record MissingReplicas(
         if (!holders.containsKey(path)) {
           if (!isInOutage(path)) {
             unavailablePaths.add(path);
-          } else if (mayBeRolledBack) {
-            // The disk may have held the object by handoff.
+          } else if (census.hasAdmittedNode()) {
+            // An admitted peer rules out that all disks were rolled back.
+            addOutagePath(path);
+          } else {
             unavailablePaths.add(path);
-            readinessOnlyPaths.add(path);
+            unconfirmedOutagePaths.add(path);
           }
         } else if (holders.get(path).size() < minCount
             && needsCopy(path, holders.get(path).size())) {
@@ -106,13 +140,9 @@ record MissingReplicas(
       batch.clear();
     }
 
-    /**
-     * Returns whether {@code path} is unavailable only because its targets are down. An admitted
-     * peer rules out that all disks were rolled back.
-     */
+    /** Returns whether {@code path} may be unavailable only because its targets are down. */
     private boolean isInOutage(String path) {
       return !isPending
-          && census.hasAdmittedNode()
           && placement.selectTargets(path, _ -> true).stream().allMatch(census::isUnreachable);
     }
 

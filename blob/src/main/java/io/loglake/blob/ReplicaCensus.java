@@ -68,6 +68,11 @@ final class ReplicaCensus {
     return placement.getNodes().stream().anyMatch(this::isUnreachable);
   }
 
+  boolean isMajorityReachable() {
+    List<NodeInfo> nodes = placement.getNodes();
+    return 2 * nodes.stream().filter(this::isUnreachable).count() < nodes.size();
+  }
+
   private void addHolders(
       List<String> paths,
       Function<String, List<NodeInfo>> nodeSelector,

@@ -1,5 +1,7 @@
 package io.loglake.blob;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +20,22 @@ final class MemoryDiskCatalog implements DiskCatalog {
 
   /** Runs in each check of the required paths, and may pass a further path to its visitor. */
   volatile Consumer<Consumer<String>> backupPathSource = _ -> {};
+
+  /** The index is the snapshot id. */
+  private final List<Set<String>> snapshots = new ArrayList<>(List.of(Set.of()));
+
+  @Override
+  public synchronized Optional<Position> findPosition() {
+    if (!snapshots.getLast().equals(requiredPaths)) {
+      snapshots.add(Set.copyOf(requiredPaths));
+    }
+    return isSuspended ? Optional.empty() : Optional.of(new Position("", snapshots.size() - 1, ""));
+  }
+
+  @Override
+  public synchronized void visitPathsAt(Position position, Consumer<String> visitor) {
+    snapshots.get((int) position.snapshotId()).forEach(visitor);
+  }
 
   @Override
   public Set<String> visitRequiredPaths(Consumer<String> visitor) {

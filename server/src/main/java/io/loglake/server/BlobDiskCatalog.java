@@ -13,6 +13,29 @@ import org.jspecify.annotations.Nullable;
 /** Connects the blob role to the catalog, on which its module does not depend. */
 record BlobDiskCatalog(CatalogClient catalog) implements DiskCatalog {
   @Override
+  public Optional<Position> findPosition() {
+    if (!usesBlobNodes() || catalog.isSuspended() || catalog.needsRestore()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Position(
+            catalog.getIncarnationId(),
+            catalog.getState().getLatestSnapshot().snapshotId(),
+            catalog.findBackupPath().orElse("")));
+  }
+
+  /** Another incarnation, or a rolled-back catalog, can have other files under a snapshot id. */
+  @Override
+  public void visitPathsAt(Position position, Consumer<String> visitor) {
+    if (!catalog.isSuspended() && position.incarnationId().equals(catalog.getIncarnationId())) {
+      if (!position.backupPath().isEmpty()) {
+        visitor.accept(position.backupPath());
+      }
+      RequiredObjects.visitSnapshotPaths(catalog, position.snapshotId(), visitor);
+    }
+  }
+
+  @Override
   public Set<String> visitRequiredPaths(Consumer<String> visitor) {
     return usesBlobNodes() ? RequiredObjects.visitKnownPaths(catalog, visitor) : Set.of();
   }

@@ -9,6 +9,14 @@ import org.jspecify.annotations.Nullable;
 /** Requires no object of a blob node, whose disk is used for one start. */
 public final class EmptyDiskCatalog implements DiskCatalog {
   @Override
+  public Optional<Position> findPosition() {
+    return Optional.empty();
+  }
+
+  @Override
+  public void visitPathsAt(Position position, Consumer<String> visitor) {}
+
+  @Override
   public Set<String> visitRequiredPaths(Consumer<String> visitor) {
     return Set.of();
   }

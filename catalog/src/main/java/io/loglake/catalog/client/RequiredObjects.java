@@ -8,9 +8,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Lists the objects that a query or a restore of a catalog can still need. */
 public final class RequiredObjects {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RequiredObjects.class);
   private static final String REPLACED_FILES_NAME = "the file list of the retained snapshots";
 
   private RequiredObjects() {}
@@ -40,11 +43,29 @@ public final class RequiredObjects {
       return Set.of();
     }
     catalog.findBackupPath().ifPresent(visitor);
-    Set<String> unreadableNames = new HashSet<>();
     try (CatalogSnapshot latest = catalog.openLocalSnapshot()) {
-      for (var table : latest.getTables()) {
-        unreadableNames.addAll(((TableState) table).visitReadableObjectPaths(visitor));
-      }
+      return visitReadablePaths(latest, visitor);
+    }
+  }
+
+  /**
+   * Visits the objects of the snapshot {@code snapshotId}, except those in unreadable manifests. It
+   * visits none if the snapshot has expired or is unknown, or if the catalog is not in service.
+   */
+  public static void visitSnapshotPaths(
+      CatalogClient catalog, long snapshotId, Consumer<String> visitor) {
+    try (CatalogSnapshot snapshot = catalog.openSnapshot(snapshotId)) {
+      visitReadablePaths(snapshot, visitor);
+    } catch (LogLakeException exception) {
+      LOGGER.debug("Cannot list the objects of a snapshot: snapshotId={}", snapshotId, exception);
+    }
+  }
+
+  private static Set<String> visitReadablePaths(
+      CatalogSnapshot snapshot, Consumer<String> visitor) {
+    Set<String> unreadableNames = new HashSet<>();
+    for (var table : snapshot.getTables()) {
+      unreadableNames.addAll(((TableState) table).visitReadableObjectPaths(visitor));
     }
     return unreadableNames;
   }

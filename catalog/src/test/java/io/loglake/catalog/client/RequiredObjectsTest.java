@@ -25,6 +25,7 @@ class RequiredObjectsTest {
       TestCluster.waitUntil(() -> writer.findBackupPath().isPresent());
       appendRows(writer, tableId, 0, 1);
       DataFile olderFile = listFiles(writer, tableId).getFirst();
+      long olderSnapshotId = writer.getState().getLatestSnapshot().snapshotId();
       appendRows(writer, tableId, 1, 2);
       DataFile newestFile =
           listFiles(writer, tableId).stream()
@@ -39,6 +40,12 @@ class RequiredObjectsTest {
       assertThat(paths)
           .contains(olderFile.path(), newestFile.path())
           .anyMatch(path -> path.startsWith(ObjectStore.CATALOG_PREFIX));
+
+      paths.clear();
+      RequiredObjects.visitSnapshotPaths(startedClient, olderSnapshotId + 1000, paths::add);
+      assertThat(paths).isEmpty();
+      RequiredObjects.visitSnapshotPaths(startedClient, olderSnapshotId, paths::add);
+      assertThat(paths).contains(olderFile.path()).doesNotContain(newestFile.path());
     }
   }
 }
