@@ -9,5 +9,9 @@ a third of the target, at 20,000, 125,000 and 2 million rows/s. No real table wa
 
 **Fix.** None yet. Daily files would have to merge again, which rewrites their text indexes. No answer is affected.
 
+**Measured in the model.** The count has two parts. One set of daily files is already divided into parts of 4 to 8 MiB for local reads: at 20,000 rows/s each day has one set, of two files.
+The growth comes from a further set about every hour: at 2 million rows/s a key is in three or four files of a day after four hours. Merging the sets again would stop that growth,
+but the test's bound also needs daily files that are not divided, which gives up their locality. Neither was built.
+
 **Test.** `CompactionPolicyTest.leavesAtMostOneSmallFileForEachDay`, expected to fail. It has the former bound for each day, because
 no merge may join days.
