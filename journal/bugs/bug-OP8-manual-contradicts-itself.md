@@ -21,8 +21,13 @@
 | Erasure in 12 minutes, and quiet topics | Both were true: a table with deleted rows is exempt from the late trim. kafka.md says so. |
 | NaN through a `PATH` | The product was fixed with [OP4](bug-OP4-valid-parquet-values-refused.md). |
 | `COPY` and cursors over HTTP | They never existed there. security.md lists them for SQL only. |
-| `DISTINCT` and percentiles in windows, `RANGE` offsets over doubles, `try_cast` to `smallint` | Open |
+| `DISTINCT` and percentiles in windows, `RANGE` offsets over doubles, `try_cast` to `smallint` | The product was fixed; see below. |
 
-**Test.** The three cases of `WindowFormTest` and `TryCastTest.returnsNullForAValueOutsideTheRangeOfSmallint` are expected to fail.
+The engine could already apply `DISTINCT` and a percentile to a frame, and only the binder refused them. A frame does not use the partitioned
+distinct count, which visits all its values for each result. An offset over doubles travels as its bits, and follows PostgreSQL for NaN and infinities.
+`try_cast` converts to `integer` and then turns a value outside 16 bits into NULL.
 
-**Cost.** None.
+**Test.** `WindowFormTest`, `TryCastTest.returnsNullForAValueOutsideTheRangeOfSmallint` and `statements.sql`. On a cluster, 500 random frames over doubles and 85 casts
+equalled PostgreSQL 15. It has no `DISTINCT` or percentile in windows, so 464 of those were compared with its correlated subqueries; they differ only in the choice between 0 and -0.
+
+**Cost.** A frame with `DISTINCT` is recomputed whenever its start moves. Aggregates whose result lists its values in order stay refused with `DISTINCT` or `ORDER BY`, as the manual now says.

@@ -2,7 +2,6 @@ package io.loglake.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.loglake.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,7 +10,6 @@ final class TryCastTest {
   private final SqlFixture fixture = new SqlFixture();
 
   @Test
-  @ExpectedFailure(value = "OP8", message = "try_cast to int2")
   void returnsNullForAValueOutsideTheRangeOfSmallint() {
     assertThat(fixture.queryRows("SELECT try_cast('7' AS smallint), try_cast('40000' AS smallint)"))
         .containsExactly("7|NULL");

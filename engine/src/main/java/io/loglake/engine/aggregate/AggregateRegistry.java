@@ -294,6 +294,16 @@ public final class AggregateRegistry {
           ? new DistinctLongCount(memory)
           : new DistinctTextCount(memory);
     }
+    return createIncrementalAccumulator(call, inputTypes, isGrouped, memory);
+  }
+
+  /**
+   * As {@link #createAccumulator}, for a caller that reads a result after each row. A partitioned
+   * distinct count would visit all its values for each result.
+   */
+  public static Accumulator createIncrementalAccumulator(
+      AggregateCall call, List<DataType> inputTypes, boolean isGrouped, MemoryAccount memory) {
+    List<DataType> types = listInputColumns(call).stream().map(inputTypes::get).toList();
     Accumulator accumulator =
         createFunction(
             call,

@@ -35,17 +35,7 @@ final class MathFunctions {
     registry.addRows(
         "sign(numeric) numeric", row -> BigDecimal.valueOf(row.getNumeric(0).signum()));
     // The checks of casts to SMALLINT, REAL and NUMERIC(p, s), which have no type of their own.
-    registry.addUnary(
-        "cast_to_smallint(integer) integer",
-        value -> {
-          if (value != (short) value) {
-            throw Kernels.createError(
-                ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
-                "Value is out of range for type SMALLINT: %d",
-                value);
-          }
-          return value;
-        });
+    registerSmallintCasts(registry);
     addDouble(registry, "cast_to_real", value -> Numbers.checkReal((float) value, value));
     registry.addRows(
         "cast_to_real(numeric) double",
@@ -139,6 +129,23 @@ final class MathFunctions {
         "width_bucket(numeric, numeric, numeric, integer) integer",
         row ->
             computeBucket(row.getNumeric(0), row.getNumeric(1), row.getNumeric(2), row.getInt(3)));
+  }
+
+  private static void registerSmallintCasts(ScalarRegistry registry) {
+    registry.addUnary(
+        "cast_to_smallint(integer) integer",
+        value -> {
+          if (value != (short) value) {
+            throw Kernels.createError(
+                ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                "Value is out of range for type SMALLINT: %d",
+                value);
+          }
+          return value;
+        });
+    registry.addRows(
+        "try_cast_to_smallint(integer) integer",
+        row -> row.getLong(0) == (short) row.getLong(0) ? row.getValue(0) : null);
   }
 
   private static void addDouble(

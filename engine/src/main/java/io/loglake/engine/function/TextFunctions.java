@@ -121,6 +121,19 @@ final class TextFunctions {
           return text;
         });
     registry.addRows(
+        "check_char_elements(text[]) text[]",
+        row -> {
+          for (Object element : row.getList(0)) {
+            if (element instanceof String text && text.endsWith(" ")) {
+              throw Kernels.createError(
+                  ErrorCode.FEATURE_NOT_SUPPORTED,
+                  "Comparing a CHAR value with an element that ends in spaces is not supported; use VARCHAR: \"%s\"",
+                  text);
+            }
+          }
+          return row.getList(0);
+        });
+    registry.addRows(
         "repeat(text, integer) text", row -> repeatText(row.getText(0), row.getInt(1)));
     registry.addRows(
         "reverse(text) text", row -> new StringBuilder(row.getText(0)).reverse().toString());

@@ -83,7 +83,8 @@ public sealed interface PlanNode {
   /**
    * A window frame relative to the current row: negative precedes, 0 is the current row (or its
    * peers), null is unbounded. RANGE offsets are in the ordering column's stored unit, unless there
-   * are {@code intervals}.
+   * are {@code intervals}. Over DOUBLE, the magnitude is the distance's {@link
+   * Double#doubleToLongBits}.
    */
   record Frame(
       boolean isRows,

@@ -254,7 +254,8 @@ final class FrameAggregates {
         boolean restarts = accumulator == null || starts[index] != starts[index - 1];
         if (accumulator == null || restarts) {
           frameMemory.releaseUsed();
-          accumulator = AggregateRegistry.createAccumulator(frameCall, types, false, frameMemory);
+          accumulator =
+              AggregateRegistry.createIncrementalAccumulator(frameCall, types, false, frameMemory);
           accumulator.ensureGroups(1);
           end = starts[index];
         }

@@ -273,7 +273,7 @@ public final class WindowRows {
               Long.compare(
                   LongMath.saturatedSubtract(values[position], values[currentPosition]), shift);
           case DoubleVector(double[] values, _, _) ->
-              ValueOrder.compareBoxed(values[position], values[currentPosition] + (double) shift);
+              compareToShiftedDouble(values[position], values[currentPosition], shift);
           case ObjectVector(Object[] values, _)
               when values[currentPosition] instanceof BigDecimal current ->
               ValueOrder.compareBoxed(
@@ -286,5 +286,14 @@ public final class WindowRows {
                   "RANGE with an offset is not supported for type " + types.get(key.column()));
         };
     return key.descending() ? -comparison : comparison;
+  }
+
+  /** As in PostgreSQL, an infinity that is moved by the opposite one equals every number. */
+  private static int compareToShiftedDouble(double value, double current, long shift) {
+    double bound =
+        current + Math.copySign(Double.longBitsToDouble(Math.abs(shift)), (double) shift);
+    return Double.isNaN(bound) && !Double.isNaN(current)
+        ? Boolean.compare(Double.isNaN(value), false)
+        : ValueOrder.compareBoxed(value, bound);
   }
 }

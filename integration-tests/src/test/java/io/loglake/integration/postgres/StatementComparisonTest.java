@@ -157,16 +157,20 @@ SELECT 'int'::regtype, 'pg_catalog.int8[]'::regtype, 'VARCHAR(3)'::regtype::oid,
   }
 
   @Test
-  @ExpectedFailure(value = "N102", message = "an array operation that mixes types")
   void comparesCharWithATextArray() {
     comparison.assertSameResults(
         "SELECT count(*) FROM day_sales WHERE 'a'::char = ANY (string_to_array(note, ','))");
   }
 
   @Test
-  @ExpectedFailure(value = "RC1", message = "Invalid input syntax for type OID")
   void combinesARegclassWithATextLiteral() {
     comparison.assertSameResults("SELECT coalesce('day_sales'::regclass, 'day_sales')::text");
+  }
+
+  @Test
+  @ExpectedFailure(value = "RC1", message = "Invalid input syntax for type REGCLASS")
+  void comparesARegclassWithNumbersAndNames() {
+    comparison.assertSameResults("SELECT 'day_sales'::regclass IN (1, 'day_sales')");
   }
 
   @Test

@@ -286,3 +286,15 @@ SELECT has_table_privilege('day_sales', 'unknown') -- error
 SELECT has_table_privilege('day_sales', 'insert, delete'), has_table_privilege(NULL, 'select'), has_table_privilege(999999, 'select'), has_table_privilege('pg_class', 'select')
 -- JSON exists only in queries
 CREATE TABLE json_documents (body jsonb) -- refused
+
+-- Quoted names beside a regclass
+SELECT 'day_sales'::regclass IN ('status_codes', 'day_sales'), 'day_sales'::regclass NOT IN ('status_codes', NULL), CASE WHEN true THEN 'status_codes' ELSE 'day_sales'::regclass END::text
+SELECT 'day_sales'::regclass IN ('day_sales') -- error
+SELECT ARRAY['day_sales'::regclass, 'status_codes']::text, ARRAY['day_sales', NULL]::regclass[]::text, '{day_sales,NULL,0}'::regclass[]::text, quote_literal('day_sales'::regclass)
+
+-- A char and an array
+SELECT note::char <> ALL (string_to_array('b,c', ',', note)), 'a'::text = ANY (ARRAY(SELECT note::char FROM day_sales)) FROM day_sales ORDER BY 1
+SELECT 'a'::char = ANY (string_to_array(note || ' ', ',')::varchar[]) FROM day_sales -- refused
+
+-- RANGE offsets over double precision
+SELECT count(*) OVER (ORDER BY x RANGE BETWEEN 0.1 PRECEDING AND 0.1 FOLLOWING), count(*) OVER (ORDER BY x DESC RANGE BETWEEN 'Infinity' PRECEDING AND 0.2 PRECEDING), count(*) OVER (ORDER BY x RANGE BETWEEN 'Infinity' FOLLOWING AND UNBOUNDED FOLLOWING) FROM (VALUES (0.1::float8), (0.2), (0.3), ('NaN'), ('Infinity'), ('-Infinity'), (NULL)) t (x) ORDER BY x

@@ -65,15 +65,14 @@ final class CastBinder {
   /** The elements of {@code ARRAY[...]::type[]} are cast one by one, not to a common type first. */
   private Expression bindOperand(SqlCall cast, DataType type) {
     SqlNode operand = cast.operand(0);
+    ObjectIdentifiers identifiers = new ObjectIdentifiers(expressions);
     if (!(operand instanceof SqlCall array
         && array.getKind() == SqlKind.ARRAY_VALUE_CONSTRUCTOR
         && array.operandCount() > 0
         && type.widenToMicros().elementType() instanceof DataType elementType
-        && !elementType.isOidAlias()
         && !getTypeName(cast).startsWith(TypeNames.TRY_PREFIX))) {
-      return expressions.bindExpression(operand);
+      return identifiers.resolveQuotedArray(expressions.bindExpression(operand), type);
     }
-    ObjectIdentifiers identifiers = new ObjectIdentifiers(expressions);
     return coercion.createCall(
         "array",
         expressions.bindExpressions(array.getOperandList()).stream()
@@ -85,9 +84,11 @@ final class CastBinder {
             // The constructor refuses a nested array, which must not become text.
             .map(
                 value ->
-                    value.type().elementType() == null
-                        ? coercion.castExpression(value, elementType)
-                        : value)
+                    value.type().elementType() != null
+                        ? value
+                        : elementType.isOidAlias()
+                            ? identifiers.bindCast(value, elementType)
+                            : coercion.castExpression(value, elementType))
             .toList());
   }
 
@@ -95,17 +96,19 @@ final class CastBinder {
     DataType type = TypeNames.resolveType(typeName).widenToMicros();
     // The limits of these types are checked after the conversion, where a failure would be an
     // error.
-    if (typeName.matches("(int2|reg).*")
+    if (typeName.matches("int2\\[]|reg.*")
         || (typeName.contains("(")
             && (type.equals(DataType.NUMERIC) || type.equals(DataType.INTERVAL)))) {
       throw BindErrors.createUnsupportedError(call, "try_cast to " + typeName);
     }
-    return coercion.createCall(
-        "try_cast",
-        coercion.assignType(value, DataType.VARCHAR),
-        new Expression.Literal(null, type),
-        new Expression.Literal(
-            expressions.binder().getEnvironment().getTimeZone().getId(), DataType.VARCHAR));
+    Expression result =
+        coercion.createCall(
+            "try_cast",
+            coercion.assignType(value, DataType.VARCHAR),
+            new Expression.Literal(null, type),
+            new Expression.Literal(
+                expressions.binder().getEnvironment().getTimeZone().getId(), DataType.VARCHAR));
+    return typeName.equals("int2") ? coercion.createCall("try_cast_to_smallint", result) : result;
   }
 
   /** Returns the target of a cast, or an empty string for any other node. */

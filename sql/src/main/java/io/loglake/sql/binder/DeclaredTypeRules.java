@@ -63,8 +63,9 @@ final class DeclaredTypeRules {
     }
 
     return switch (function) {
-      case "=", "<>", "<", "<=", ">", ">=", "is_distinct_from", "in", "array_contains" ->
+      case "=", "<>", "<", "<=", ">", ">=", "is_distinct_from", "in" ->
           coercion.resolveCall(function, convertValues(arguments, findOperatorType(arguments)));
+      case "array_contains" -> coercion.resolveCall(function, convertSearchOperands(arguments));
       case "array_position", "@>", "<@", "&&" ->
           coercion.resolveCall(function, convertValues(arguments, findCommonType(arguments)));
       case "+", "-", "*", "/", "%", "mod", "negate", "abs", "&", "|", "#", "bitnot" ->
@@ -161,6 +162,21 @@ final class DeclaredTypeRules {
           });
     }
     return converted;
+  }
+
+  /**
+   * Converts an array and the value to find in it. Without trailing spaces, which are refused,
+   * equality is the same for char, varchar and text.
+   */
+  private List<Expression> convertSearchOperands(List<Expression> operands) {
+    DeclaredTypes.Type type = findOperatorType(operands);
+    if (type != DeclaredTypes.Type.CHAR
+        || !operands.getFirst().type().equals(DataType.createArray(DataType.VARCHAR))) {
+      return convertValues(operands, type);
+    }
+    return List.of(
+        coercion.resolveCall("check_char_elements", List.of(operands.getFirst())),
+        convertValues(List.of(operands.getLast()), type).getFirst());
   }
 
   /** Leaves a value of an incompatible type for the resolution of the call to report. */

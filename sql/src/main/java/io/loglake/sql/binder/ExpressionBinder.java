@@ -159,7 +159,7 @@ record ExpressionBinder(
         node.getElseOperand() == null
             ? getCoercion().createUntypedLiteral(null)
             : bindExpression(node.getElseOperand()));
-    results = getCoercion().unifyTypes(results);
+    results = getCoercion().unifyTypes(new ObjectIdentifiers(this).resolveQuotedNames(results));
     List<Expression> arguments = new ArrayList<>();
     for (int index = 0; index < conditions.size(); index++) {
       arguments.add(conditions.get(index));

@@ -77,6 +77,8 @@ final class FunctionBinder {
           "pack_value",
           "unpack_value",
           "try_cast",
+          "try_cast_to_smallint",
+          "check_char_elements",
           "floor_to_bigint",
           "subtract_to_micros",
           "subtract_to_seconds",
@@ -301,9 +303,16 @@ final class FunctionBinder {
     checkClause(expressions.clause().allowsWindows, "window functions", call);
     ExpressionBinder operands = expressions.withClause(Clause.WINDOW);
     AggregateFunction function = bindAggregateFunction(call, clauses, operands);
-    if (function.distinct() || !function.ordering().isEmpty()) {
+    if (!function.ordering().isEmpty() && !ORDERED_SET_AGGREGATES.contains(function.name())) {
       throw BindErrors.createUnsupportedError(
-          call, "DISTINCT or ORDER BY in the arguments of a window function");
+          call, "ORDER BY in the arguments of a window function");
+    }
+    // DISTINCT sorts the values of string_agg and the array aggregates, as ORDER BY does.
+    if (function.distinct()
+        && (function.name().endsWith("_agg")
+            || !AggregateCatalog.listAggregateNames().contains(function.name()))) {
+      throw BindErrors.createUnsupportedError(
+          call, "DISTINCT in the arguments of the window function " + function.name());
     }
     WindowDefinition window = new WindowBinder(operands).bindWindow(over);
     Expression result =

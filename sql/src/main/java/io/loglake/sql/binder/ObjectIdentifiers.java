@@ -5,16 +5,22 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.parser.TypeNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds the conversions of {@code regclass} and its sibling types. A value is an OID, which becomes
  * the object's name wherever it is converted to text. {@code pg_catalog.sql} defines the lookups.
  */
 record ObjectIdentifiers(ExpressionBinder expressions) {
+  private static final Set<String> COMMON_TYPE_FUNCTIONS =
+      Set.of("coalesce", "greatest", "least", "array");
+
   /** Returns whether {@code value} is an OID alias or an array of them. */
   static boolean hasAliasType(Expression value) {
     return getScalarType(value.type()).isOidAlias();
@@ -65,12 +71,70 @@ record ObjectIdentifiers(ExpressionBinder expressions) {
     if (arguments.stream().noneMatch(ObjectIdentifiers::hasAliasType)) {
       return coercion.createCall(function, arguments);
     }
+    if (COMMON_TYPE_FUNCTIONS.contains(function)
+        && arguments.stream().anyMatch(coercion::isQuotedLiteral)) {
+      return coercion.createCall(function, resolveQuotedNames(arguments));
+    }
+    if (function.equals("quote_literal")) {
+      return coercion.createCall(function, arguments.stream().map(this::formatName).toList());
+    }
     Expression callOnOids =
         coercion.createCall(function, arguments.stream().map(this::removeAlias).toList());
     if (isTextual(callOnOids.type())) {
       return coercion.createCall(function, arguments.stream().map(this::formatName).toList());
     }
     return coercion.createCall(function, arguments);
+  }
+
+  /**
+   * Reads the quoted literals among {@code values}, which get a common type, as names if all typed
+   * values have one OID alias type.
+   */
+  List<Expression> resolveQuotedNames(List<Expression> values) {
+    if (values.stream().noneMatch(value -> value.type().isOidAlias())) {
+      return values;
+    }
+    TypeCoercion coercion = expressions.getCoercion();
+    List<DataType> types =
+        values.stream()
+            .filter(value -> !coercion.isUntyped(value))
+            .map(Expression::type)
+            .distinct()
+            .toList();
+    return types.size() > 1
+        ? values
+        : values.stream()
+            .map(
+                value ->
+                    coercion.isQuotedLiteral(value) && isName(((Literal) value).value())
+                        ? bindCast(value, types.getFirst())
+                        : value)
+            .toList();
+  }
+
+  /**
+   * Reads the names in {@code value} if it is a quoted array and {@code type} has alias elements.
+   */
+  Expression resolveQuotedArray(Expression value, DataType type) {
+    TypeCoercion coercion = expressions.getCoercion();
+    if (type.elementType() instanceof DataType elementType
+        && elementType.isOidAlias()
+        && coercion.isQuotedLiteral(value)
+        && ((Literal) coercion.assignType(value, DataType.createArray(DataType.VARCHAR))).value()
+            instanceof List<?> elements
+        && elements.stream().anyMatch(ObjectIdentifiers::isName)) {
+      return coercion.createCall(
+          "array",
+          elements.stream()
+              .map(element -> bindCast(new Literal(element, DataType.VARCHAR), elementType))
+              .toList());
+    }
+    return value;
+  }
+
+  /** The text of a number converts to an OID without a lookup. */
+  private static boolean isName(@Nullable Object text) {
+    return text instanceof String name && !name.matches("[0-9]+");
   }
 
   /** Casts an OID alias to {@code oid}, and returns any other {@code value} unchanged. */

@@ -71,12 +71,23 @@ final class PredicateBinder {
       return new SubqueryBinder(expressions).bindAny("=", row, call.operand(1));
     }
     return row.size() == 1
-        ? bindInList(row.getFirst(), expressions.bindExpressions(candidates))
+        ? bindInList(row.getFirst(), bindCandidates(row.getFirst(), candidates))
         : ScalarExpressions.checkSize(
             BoundExpressions.createOr(
                 candidates.stream()
                     .map(candidate -> compareRows("=", row, bindRow(candidate)))
                     .toList()));
+  }
+
+  /** PostgreSQL compares a single candidate by the operator of {@code oid}, which reads no name. */
+  private List<Expression> bindCandidates(Expression value, SqlNodeList nodes) {
+    List<Expression> candidates = expressions.bindExpressions(nodes);
+    if (!value.type().isOidAlias() || candidates.size() == 1) {
+      return candidates;
+    }
+    return new ObjectIdentifiers(expressions)
+        .resolveQuotedNames(Stream.concat(Stream.of(value), candidates.stream()).toList())
+        .subList(1, candidates.size() + 1);
   }
 
   /** PostgreSQL rounds some candidates to real, depending on which of them read columns. */

@@ -201,6 +201,12 @@ final class TypeCoercion {
     return parameterIndexByUntypedLiteral.containsKey(expression);
   }
 
+  /** Returns whether {@code expression} is untyped text, and neither NULL nor a parameter. */
+  boolean isQuotedLiteral(Expression expression) {
+    return Objects.equals(parameterIndexByUntypedLiteral.get(expression), NOT_A_PARAMETER)
+        && !isNullConstant(expression);
+  }
+
   /**
    * Returns whether {@code expression} is NULL, and not a parameter whose type is being inferred.
    */

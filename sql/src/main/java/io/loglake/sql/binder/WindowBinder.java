@@ -149,6 +149,14 @@ final class WindowBinder {
     }
     TypeCoercion coercion = expressions.getCoercion();
     DataType type = ordering.getFirst().expression().type();
+    if (type.kind() == TypeKind.DOUBLE) {
+      double distance = (Double) evaluateOffset(offset, DataType.DOUBLE, 0.0);
+      if (Double.isNaN(distance)) {
+        throw new LogLakeException(
+            ErrorCode.INVALID_PARAMETER_VALUE, "a frame offset must not be NaN");
+      }
+      return Double.doubleToLongBits(Math.abs(distance));
+    }
     DataType unitType =
         switch (type.kind()) {
           case INTEGER, BIGINT -> DataType.BIGINT;
