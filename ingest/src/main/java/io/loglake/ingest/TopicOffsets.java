@@ -8,6 +8,7 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.ingest.SourceTopics.Topic;
 import io.loglake.ingest.fetch.LeaderEpochs;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -194,8 +195,42 @@ public final class TopicOffsets {
     return offsets;
   }
 
-  /** {@code errorHandler} receives the errors that a retry would repeat. */
+  /**
+   * {@code errorHandler} receives the errors that a retry would repeat. A refused login is one only
+   * if no leader answers within {@code timeout}: it may be that of one leader, or of the broker
+   * that was asked for the leaders.
+   */
   private Map<TopicPartition, ListOffsetsResultInfo> requestOffsets(
+      Map<TopicPartition, OffsetSpec> specifications,
+      IsolationLevel isolation,
+      Duration timeout,
+      Consumer<LogLakeException> errorHandler) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      List<LogLakeException> refusals = new ArrayList<>();
+      var offsets =
+          requestOffsetsOnce(
+              specifications,
+              isolation,
+              timeout,
+              exception -> {
+                if (LoginRefusals.isRefusal(exception)) {
+                  refusals.add(exception);
+                } else {
+                  errorHandler.accept(exception);
+                }
+              });
+      if (refusals.isEmpty() || !offsets.isEmpty()) {
+        return offsets;
+      }
+      if (!LoginRefusals.waitForRetry(deadlineNanos)) {
+        errorHandler.accept(refusals.getFirst());
+        return offsets;
+      }
+    }
+  }
+
+  private Map<TopicPartition, ListOffsetsResultInfo> requestOffsetsOnce(
       Map<TopicPartition, OffsetSpec> specifications,
       IsolationLevel isolation,
       Duration timeout,
