@@ -37,7 +37,6 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
@@ -80,7 +79,6 @@ public final class SourceTopics implements AutoCloseable {
   private static final Duration VISIBILITY_DELAY = Duration.ofMillis(20);
   private static final Duration PLACEMENT_RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration AUTHENTICATION_RETRY_DELAY = Duration.ofSeconds(5);
-  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
   private static final int CALL_TIMEOUT_MILLIS = 15_000;
   private static final int ATTEMPT_TIMEOUT_MILLIS = 3_000;
 
@@ -219,7 +217,7 @@ public final class SourceTopics implements AutoCloseable {
       existing.ifPresent(this::completeCreation);
       isCreated = existing.filter(this::isOwnedTopic).isPresent();
     }
-    waitForPartitions(name, 1).ifPresent(this::waitForLeaders);
+    waitForPartitions(name, 1).ifPresent(getOffsets()::waitForLeaders);
     return isCreated;
   }
 
@@ -365,7 +363,7 @@ public final class SourceTopics implements AutoCloseable {
         throw exception;
       }
     }
-    waitForPartitions(topic.name(), partitionCount).ifPresent(this::waitForLeaders);
+    waitForPartitions(topic.name(), partitionCount).ifPresent(getOffsets()::waitForLeaders);
   }
 
   /** Kafka places replicas on a broker that is up or down, but not on one that is shutting down. */
@@ -382,19 +380,6 @@ public final class SourceTopics implements AutoCloseable {
         }
       }
       Uninterruptibles.sleepUninterruptibly(PLACEMENT_RETRY_DELAY);
-    }
-  }
-
-  /**
-   * A broker that is still creating a partition can refuse an idempotent producer's first batch and
-   * accept its second; the first then fails for good. The wait ends at {@link #LEADER_TIMEOUT}.
-   */
-  private void waitForLeaders(Topic topic) {
-    long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
-    while (getOffsets().listOffsets(topic, OffsetSpec.latest(), LEADER_TIMEOUT.dividedBy(6)).size()
-            < topic.partitionCount()
-        && System.nanoTime() - deadlineNanos < 0) {
-      Uninterruptibles.sleepUninterruptibly(VISIBILITY_DELAY);
     }
   }
 

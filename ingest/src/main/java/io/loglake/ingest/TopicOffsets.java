@@ -26,6 +26,8 @@ import org.apache.kafka.common.errors.TimeoutException;
 public final class TopicOffsets {
   private static final int DEPOSED_LEADER_TIMEOUT_FACTOR = 3;
   private static final Duration DEPOSED_LEADER_RETRY_DELAY = Duration.ofMillis(500);
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration LEADER_RETRY_DELAY = Duration.ofMillis(20);
 
   private final SourceTopics topics;
 
@@ -159,6 +161,26 @@ public final class TopicOffsets {
       }
     }
     return offsetsByTopic;
+  }
+
+  /**
+   * A broker that is still creating a partition can refuse an idempotent producer's first batch and
+   * accept its second; the first then fails for good. The wait ends at {@link #LEADER_TIMEOUT}.
+   */
+  void waitForLeaders(Topic topic) {
+    long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
+    try {
+      while (listOffsets(topic, OffsetSpec.latest(), LEADER_TIMEOUT.dividedBy(6)).size()
+              < topic.partitionCount()
+          && System.nanoTime() - deadlineNanos < 0) {
+        Uninterruptibles.sleepUninterruptibly(LEADER_RETRY_DELAY);
+      }
+    } catch (LogLakeException exception) {
+      // The topic exists, and its partitions will report a leader that refuses the login.
+      if (!LoginRefusals.isRefusal(exception)) {
+        throw exception;
+      }
+    }
   }
 
   private static Map<Integer, ListOffsetsResultInfo> omitOutdatedResponses(

@@ -278,6 +278,25 @@ class SourceTopicsTest {
   }
 
   @Test
+  void createsATopicWhoseOnlyLeaderRefusesTheLogin() {
+    var refusal = new KafkaFutureImpl<ListOffsetsResult.ListOffsetsResultInfo>();
+    refusal.completeExceptionally(new SaslAuthenticationException("Authentication failed"));
+    WriterTest.Interceptor refuseListing =
+        (_, _) -> new ListOffsetsResult(Map.of(new TopicPartition("unreadable", 0), refusal));
+    try (SourceTopics topics =
+        new SourceTopics(
+            Settings.DEFAULTS,
+            cluster.catalog,
+            properties ->
+                WriterTest.intercept(
+                    Admin.class, Admin.create(properties), "listOffsets", refuseListing))) {
+      assertThat(
+              topics.createTopicIfMissing(createTableWithoutTopic(cluster.catalog, "unreadable")))
+          .isTrue();
+    }
+  }
+
+  @Test
   void signsInAgainOnceKafkaAcceptsThePassword(@TempDir Path directory) {
     Map<String, String> settings = Map.of("kafka.password", "right-secret");
     AtomicBoolean isRefused = new AtomicBoolean(true);
