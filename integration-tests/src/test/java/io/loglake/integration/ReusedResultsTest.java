@@ -53,7 +53,7 @@ class ReusedResultsTest {
               createInsert(13),
               "ALTER TABLE events ALTER COLUMN at TYPE TIMESTAMP(3) USING at AT TIME ZONE 'UTC'")) {
         cluster.execute(change);
-        compareQueries(admin, "events");
+        compareQueries(admin, admin, "events");
       }
 
       cluster.execute("CREATE USER partner PASSWORD 'secret' ROLE restricted");
@@ -61,7 +61,7 @@ class ReusedResultsTest {
       cluster.execute("GRANT SELECT ON visible TO partner");
       try (Connection partner =
           SqlConnections.connect(cluster.getSqlUrl().replaceFirst("//.*@", "//partner:secret@"))) {
-        compareQueries(partner, "visible");
+        compareQueries(partner, admin, "visible");
         cluster.execute("REVOKE SELECT ON visible FROM partner");
         for (String relation : List.of("visible", "events")) {
           assertThatThrownBy(() -> queryRows(partner, QUERIES.getFirst().formatted(relation)))
@@ -90,10 +90,14 @@ class ReusedResultsTest {
             Collectors.joining(", ", "INSERT INTO events (user_id, at, kind, amount) VALUES ", ""));
   }
 
-  private void compareQueries(Connection connection, String relation) throws SQLException {
+  /** A restricted user's plans of a view name no scan path, so {@code admin} reads the paths. */
+  private void compareQueries(Connection connection, Connection admin, String relation)
+      throws SQLException {
     for (String timeZone : TIME_ZONES) {
-      try (Statement statement = connection.createStatement()) {
-        statement.execute("SET TIME ZONE '" + timeZone + "'");
+      for (Connection session : List.of(connection, admin)) {
+        try (Statement statement = session.createStatement()) {
+          statement.execute("SET TIME ZONE '" + timeZone + "'");
+        }
       }
       for (String query : QUERIES) {
         String rows =
@@ -105,9 +109,9 @@ class ReusedResultsTest {
             .as("timeZone=%s, sql=%s", timeZone, reusing)
             .isEqualTo(queryRows(connection, scanning));
         if (timeZone.equals("UTC")) {
-          assertThat(queryRows(connection, "EXPLAIN ANALYZE " + reusing))
+          assertThat(queryRows(admin, "EXPLAIN ANALYZE " + reusing))
               .anyMatch(line -> line.contains("stored partial results"));
-          assertThat(queryRows(connection, "EXPLAIN ANALYZE " + scanning))
+          assertThat(queryRows(admin, "EXPLAIN ANALYZE " + scanning))
               .noneMatch(line -> line.contains("stored partial results"));
         }
       }
