@@ -62,7 +62,7 @@ public final class IngestSettings {
   public static final Setting<Boolean> ACCEPT_DATA_LOSS =
       SingleStartOverride.createSetting(
           "kafka.accept_data_loss",
-          "For one start only: start a `kafka` node with an emptied, rolled-back or unverified disk without waiting for the others. Only for when those are gone for good.");
+          "For one start only: start a `kafka` node with an emptied, rolled-back or unverified disk without waiting for the others, or truncate its corrupt metadata log. Only for when those are gone for good, or have no intact copy.");
   public static final Setting<Duration> TRIM_DELAY =
       Setting.ofDuration(
               "kafka.trim_delay",
