@@ -13,3 +13,6 @@ Kafka removes the old replica once the new one is in sync. Controllers stay wher
 **Test.** `ReplicaZonesTest`. Under Java and librdkafka producers, 12 partitions moved within 5 s of a third zone's start, and each of 18,833 records was stored once.
 
 **Cost.** The copy's traffic. A manual assignment with two replicas in one zone is undone while another zone has none. If the target fails during a move, the partition keeps its three replicas and the move waits for it.
+
+**A wrong guess.** A pending move has four replicas, so a dead target and an absent last leader seemed to prevent an election after a crash of all replicas. With separate processes, one of the other two
+was elected: the last writable in-sync set decides when no count of logs does. Test: `LeaderElectionTest.electsAnInSyncReplicaWithoutTheLastLeaderAndTheTargetOfAMove`.

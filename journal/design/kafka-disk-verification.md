@@ -56,6 +56,7 @@ Closes N402, N403, N420 to N423. The rule above took the disk's own metadata for
 1. `MetadataLogScan` validates each batch of each snapshot and segment: checksum, consecutive offsets, rising epochs, a snapshot's footer. It validates each copy from a peer too.
 2. `MetadataLogRepair` restores headers, overwrites batches from peers, replaces the log, or trims a prefix that a snapshot covers, in that order. Otherwise the node waits, or exits if it is alone.
 3. `PartitionIdRepair` compares the directories with that log.
+4. `SegmentManifest` compares the data segments with their sizes at the last clean shutdown ([N525](../bugs/bug-N525-segments-lost-after-a-clean-stop.md)).
 
 A repair that is not exact removes the clean-shutdown file, so the rule above decides whether the disk may start alone.
 

@@ -23,10 +23,12 @@ record AbsentNodes(
     Set<Integer> absentIds,
     Map<Integer, PeerDisk> peerDisks) {
   /**
-   * @param isVerified whether the disk has everything that its node acknowledged
+   * @param isStarted whether the disk has passed its checks. It then lacks only what the cluster
+   *     had replaced before the node rejoined, and only if {@code isCatchingUp}.
+   * @param isCatchingUp whether {@link ReplicaCatchUp} is in progress
    * @param excludedIds the nodes in the {@link ControllerExclusion} of an unverified disk
    */
-  record PeerDisk(boolean isVerified, Set<Integer> excludedIds) {}
+  record PeerDisk(boolean isStarted, boolean isCatchingUp, Set<Integer> excludedIds) {}
 
   /** Returns whether the present nodes have all committed metadata of the absent ones. */
   boolean isMetadataComplete() {
@@ -73,10 +75,11 @@ record AbsentNodes(
   private boolean areExcludedEverywhere() {
     return excludedIds.containsAll(absentIds)
         && peerDisks.values().stream()
-            .allMatch(peer -> peer.isVerified() || peer.excludedIds().containsAll(absentIds));
+            .allMatch(peer -> peer.isStarted() || peer.excludedIds().containsAll(absentIds));
   }
 
+  /** Returns the peers whose disks have everything that they acknowledged. */
   private Set<Integer> getVerifiedIds() {
-    return Maps.filterValues(peerDisks, PeerDisk::isVerified).keySet();
+    return Maps.filterValues(peerDisks, peer -> peer.isStarted() && !peer.isCatchingUp()).keySet();
   }
 }

@@ -74,13 +74,16 @@ final class DiskVerification {
     this.rpcClient = rpcClient;
   }
 
-  /** {@code isVerified} returns whether this disk has everything that its node acknowledged. */
-  void registerHandler(RpcServer rpcServer, BooleanSupplier isVerified) {
+  /** {@code isStarted} returns whether this disk has passed its checks, and Kafka uses it. */
+  void registerHandler(
+      RpcServer rpcServer, BooleanSupplier isStarted, BooleanSupplier isCatchingUp) {
     rpcServer.registerHandler(
         GET_DISK_STATE,
         _ ->
             CompletableFuture.completedFuture(
-                Json.encode(new AbsentNodes.PeerDisk(isVerified.getAsBoolean(), excludedIds))));
+                Json.encode(
+                    new AbsentNodes.PeerDisk(
+                        isStarted.getAsBoolean(), isCatchingUp.getAsBoolean(), excludedIds))));
   }
 
   /**

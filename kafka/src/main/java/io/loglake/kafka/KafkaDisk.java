@@ -70,7 +70,12 @@ class KafkaDisk {
   }
 
   final boolean isNearlyFull() {
-    return getUsableBytes() < 2 * getReserveBytes();
+    return getSpareBytes(getUsableBytes(), getTotalBytes()) < 0;
+  }
+
+  /** Returns how many bytes a disk can take before it is nearly full. */
+  static long getSpareBytes(long usableBytes, long totalBytes) {
+    return usableBytes - 2 * getReserveBytes(totalBytes);
   }
 
   /** Returns whether Kafka can start, for which this deletes the ballast file if necessary. */
@@ -111,6 +116,10 @@ class KafkaDisk {
   }
 
   private long getReserveBytes() {
-    return Math.min(MAX_RESERVE_BYTES, getTotalBytes() / 5);
+    return getReserveBytes(getTotalBytes());
+  }
+
+  private static long getReserveBytes(long totalBytes) {
+    return Math.min(MAX_RESERVE_BYTES, totalBytes / 5);
   }
 }

@@ -19,6 +19,8 @@ import io.loglake.kafka.log.MetadataLogRepair;
 import io.loglake.kafka.log.PartitionIdRepair;
 import io.loglake.kafka.log.ReplicaRecovery;
 import io.loglake.kafka.log.SegmentFiles;
+import io.loglake.kafka.log.SegmentManifest;
+import io.loglake.kafka.log.StrayReplicas;
 import io.loglake.kafka.log.TransactionIndexRepair;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcServer;
@@ -60,7 +62,7 @@ public final class KafkaService implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(50);
 
   /** One thread per task, because a task may block on the disk, the catalog or a peer. */
-  private static final int TASK_COUNT = 12;
+  private static final int TASK_COUNT = 13;
 
   private final NodeContext context;
   private final Catalog catalog;
@@ -82,6 +84,7 @@ public final class KafkaService implements AutoCloseable {
   private final LogRepair repair;
   private final MetadataLogRepair metadataRepair;
   private final CheckpointRepair checkpoints;
+  private final SegmentManifest manifest;
   private final BrokerHealth health;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(
@@ -96,6 +99,7 @@ public final class KafkaService implements AutoCloseable {
   private record Run(
       KafkaInstance kafka,
       KafkaRegistry registry,
+      StrayReplicas strays,
       CountDownLatch stopRequest,
       AtomicBoolean isStartCanceled) {}
 
@@ -138,10 +142,11 @@ public final class KafkaService implements AutoCloseable {
     verification =
         new DiskVerification(
             context.nodeId(), disk, logDirectory, witness, recovery, tailRecovery, rpcClient);
-    verification.registerHandler(rpcServer, () -> run != null && !catchUp.isInProgress());
+    verification.registerHandler(rpcServer, () -> run != null, catchUp::isInProgress);
     repair = new LogRepair(logDirectory, recovery, this::getOpenLogs, rpcServer, rpcClient);
     metadataRepair = new MetadataLogRepair(logDirectory, repair, recovery);
     checkpoints = new CheckpointRepair(logDirectory.getPath());
+    manifest = new SegmentManifest(logDirectory);
     peers = new KafkaPeers(context.nodeId(), catalog, rpcClient);
     WriterReports writers = new WriterReports(catalog, rpcClient);
     health = new BrokerHealth(context, disk, peers, writers, checkInterval);
@@ -159,6 +164,7 @@ public final class KafkaService implements AutoCloseable {
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::recordCheckpointCopies);
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::updateCatalog);
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::spreadReplicas);
+    scheduleRepeatedly(MAINTENANCE_INTERVAL, this::deleteStrayReplicas);
     scheduleRepeatedly(
         MAINTENANCE_INTERVAL,
         () ->
@@ -253,7 +259,7 @@ public final class KafkaService implements AutoCloseable {
   private void superviseKafka() {
     Supplier<Boolean> override = Suppliers.memoize(recovery::consumeDataLossOverride);
     Supplier<Boolean> acceptsDataLoss = () -> !firstStart.isDone() && override.get();
-    Runnable freeSpace = () -> runTask(() -> logDirectory.deleteTrimmedSegments(topics));
+    Runnable freeSpace = () -> runTask(this::deleteTrimmedSegments);
     while (!isClosed) {
       try {
         if (firstStart.isDone()) {
@@ -286,6 +292,11 @@ public final class KafkaService implements AutoCloseable {
     var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, MAINTENANCE_INTERVAL);
   }
 
+  private void deleteTrimmedSegments() throws IOException {
+    manifest.deleteManifestIfUndamaged();
+    logDirectory.deleteTrimmedSegments(topics);
+  }
+
   /** The catalog may be down, and then nothing is published. */
   private void publishShutdown() {
     if (registryProperty.read().value() instanceof KafkaRegistry registry
@@ -314,7 +325,14 @@ public final class KafkaService implements AutoCloseable {
       TransactionIndexRepair.repairVersions(directory);
     }
     repairMetadata(registry, acceptsDataLoss);
-    boolean isOutdated = generation.isDiskOutdated() || !repairDisk(registry, acceptsDataLoss);
+    SegmentManifest.Damage damage = manifest.findDamage();
+    if (damage.hasLostRecords()) {
+      logDirectory.requireLogRecovery();
+    }
+    boolean isOutdated =
+        generation.isDiskOutdated()
+            || !damage.gapOffsets().isEmpty()
+            || !repairDisk(registry, damage.hasLostRecords(), acceptsDataLoss);
     if (isOutdated) {
       LOG.warn(
           "The Kafka data directory was emptied or rolled back, or is unverified: {}",
@@ -331,8 +349,7 @@ public final class KafkaService implements AutoCloseable {
             && registry.isOnlyController(context.nodeId())
             && !recovery.isRestoredWithoutMetadata();
     if (!startsControllerFirst) {
-      generation.markAsCurrent();
-      witness.beginRun();
+      beginRun(damage);
     }
     ClockStepDetector stepDetector = new ClockStepDetector(context.clock());
     Run current = createRun(configuration, registry, acceptsDataLoss);
@@ -343,8 +360,7 @@ public final class KafkaService implements AutoCloseable {
         if (kafka.hasFailed()) {
           return;
         }
-        generation.markAsCurrent();
-        witness.beginRun();
+        beginRun(damage);
       }
       kafka.startBroker(health::hasSpaceForRecords);
       exclusion.beginRun(kafka.getPeerFilter());
@@ -372,6 +388,10 @@ public final class KafkaService implements AutoCloseable {
           "Starting Kafka again, because a controller has a new address or cluster id: {}",
           failure.toString());
     } finally {
+      if (!current.kafka().hasFailed() && !disk.isFull()) {
+        // While run is set, close() does not interrupt this write.
+        runTask(manifest::recordSegments);
+      }
       run = null;
       witness.endRun();
       if (current.kafka().hasFailed() || disk.isFull()) {
@@ -379,6 +399,13 @@ public final class KafkaService implements AutoCloseable {
         logDirectory.markAsCrashed();
       }
     }
+  }
+
+  /** The disk must be complete, or other nodes must lead its partitions. */
+  private void beginRun(SegmentManifest.Damage damage) throws IOException, InterruptedException {
+    manifest.removeGapsAndManifest(damage);
+    generation.markAsCurrent();
+    witness.beginRun();
   }
 
   /** Validates the metadata log, and compares the partition directories with it. */
@@ -398,17 +425,19 @@ public final class KafkaService implements AutoCloseable {
   }
 
   /** Returns whether the disk now has every record that this node acknowledged. */
-  private boolean repairDisk(KafkaRegistry registry, boolean acceptsDataLoss)
+  private boolean repairDisk(
+      KafkaRegistry registry, boolean hasLostRecords, boolean acceptsDataLoss)
       throws IOException, InterruptedException {
     Set<KafkaRegistry.Broker> presentPeers = repair.repairBeforeStart(registry, acceptsDataLoss);
     boolean isRecorded = generation.isRecorded();
     // The brokers would truncate their metadata logs to that of the only controller.
     boolean isConfirmed =
-        witness.confirmsDisk(isRecorded)
+        !hasLostRecords
+            && witness.confirmsDisk(isRecorded)
             && (isRecorded || !registry.isOnlyController(context.nodeId()));
     if (!isConfirmed) {
       // A disk that is known to be behind may have lost more than its latest writes.
-      boolean isBehind = !witness.findUnreachedEnds().isEmpty();
+      boolean isBehind = hasLostRecords || !witness.findUnreachedEnds().isEmpty();
       return verification.completeDisk(
           registry,
           isBehind ? Set.of() : stoppedPeers.listNodeIds(registry),
@@ -436,6 +465,7 @@ public final class KafkaService implements AutoCloseable {
                 witness,
                 partition -> repair.repairAllSegments(partition, listPeers()) || acceptsDataLoss),
             registry,
+            new StrayReplicas(logDirectory.getPath(), registry.findBrokerId(context.nodeId())),
             new CountDownLatch(1),
             new AtomicBoolean());
     return run;
@@ -542,6 +572,13 @@ public final class KafkaService implements AutoCloseable {
         && current.kafka().findBrokerMetadata().orElse(null) instanceof KafkaMetadata metadata
         && registryProperty.read().value() instanceof KafkaRegistry registry) {
       ReplicaZones.spreadReplicas(metadata, health.listBrokersWithSpace(registry), topics);
+    }
+  }
+
+  private void deleteStrayReplicas() throws IOException {
+    if (run instanceof Run current
+        && current.kafka().findBrokerMetadata().orElse(null) instanceof KafkaMetadata metadata) {
+      current.strays().deleteObsoleteReplicas(metadata.image().topics(), metadata.image().offset());
     }
   }
 

@@ -10,9 +10,10 @@ import org.junit.jupiter.api.Test;
 
 /** Node 1 verifies its disk, and nodes 1 to 3 are the controllers. */
 class AbsentNodesTest {
-  private static final PeerDisk VERIFIED = new PeerDisk(true, Set.of());
-  private static final PeerDisk UNVERIFIED = new PeerDisk(false, Set.of());
-  private static final PeerDisk EXCLUDING = new PeerDisk(false, Set.of(3, 5));
+  private static final PeerDisk VERIFIED = new PeerDisk(true, false, Set.of());
+  private static final PeerDisk CATCHING_UP = new PeerDisk(true, true, Set.of());
+  private static final PeerDisk UNVERIFIED = new PeerDisk(false, false, Set.of());
+  private static final PeerDisk EXCLUDING = new PeerDisk(false, false, Set.of(3, 5));
 
   @Test
   void trustsUnverifiedPeersOnlyIfNoNodeIsAbsent() {
@@ -68,6 +69,17 @@ class AbsentNodesTest {
     assertThat(nodes.isPartitionComplete(List.of(1, 4, 5), List.of(1, 4))).isTrue();
     assertThat(nodes.isPartitionComplete(List.of(1, 4, 5), List.of(1, 4, 5))).isFalse();
     assertThat(nodes.isPartitionComplete(List.of(1, 4, 5), List.of())).isFalse();
+  }
+
+  @Test
+  void skipsAnExcludedBrokerBesideAStartedPeerThatIsCatchingUp() {
+    var peers = Map.of(2, CATCHING_UP, 3, EXCLUDING);
+    AbsentNodes nodes = createNodes(Set.of(5), Set.of(5), peers);
+
+    assertThat(nodes.isMetadataComplete()).isTrue();
+    assertThat(nodes.isPartitionComplete(List.of(1, 3, 5), List.of(1, 3))).isTrue();
+    assertThat(nodes.isPartitionComplete(List.of(1, 2, 5), List.of(1, 2, 5))).isFalse();
+    assertThat(createNodes(Set.of(), Set.of(5), peers).isMetadataComplete()).isFalse();
   }
 
   @Test

@@ -490,7 +490,7 @@ public class CorruptBatchTest {
   private static void crashNodes(KafkaTestCluster cluster, int... numbers) throws IOException {
     cluster.stopNodes(numbers);
     for (int number : numbers) {
-      Files.deleteIfExists(cluster.getDataDirectory(number).resolve("log/.kafka_cleanshutdown"));
+      cluster.deleteShutdownFiles(number);
     }
   }
 

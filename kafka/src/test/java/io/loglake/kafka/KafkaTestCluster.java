@@ -13,6 +13,7 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
 import io.loglake.ingest.KafkaRegistry;
+import io.loglake.kafka.log.SegmentManifest;
 import io.loglake.rpc.NettyRpcClient;
 import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcOptions;
@@ -271,12 +272,18 @@ public final class KafkaTestCluster implements AutoCloseable {
 
   /** Makes a stopped node's disk look as after a crash of its process, or of its machine. */
   void simulateCrash(int number, boolean isReboot) throws IOException {
-    Files.deleteIfExists(getDataDirectory(number).resolve("log/.kafka_cleanshutdown"));
+    deleteShutdownFiles(number);
     var shutdown = StoppedPeers.openProperty(catalog, "kafka-" + number);
     shutdown.compareAndSet(shutdown.read().version(), null);
     if (isReboot) {
       FileUtils.cleanDirectory(getWitnessDirectory(number).toFile());
     }
+  }
+
+  /** Deletes the files that only a clean shutdown writes. */
+  void deleteShutdownFiles(int number) throws IOException {
+    Files.deleteIfExists(getDataDirectory(number).resolve("log/.kafka_cleanshutdown"));
+    Files.deleteIfExists(getDataDirectory(number).resolve("log/" + SegmentManifest.FILE_NAME));
   }
 
   Path getWitnessDirectory(int number) {

@@ -99,6 +99,14 @@ class LeaderElectionTest {
   }
 
   @Test
+  void electsAnInSyncReplicaWithoutTheLastLeaderAndTheTargetOfAMove() {
+    LogEnd end = new LogEnd(0, 100, false, 100, List.of(new EpochEntry(0, 0)));
+
+    assertThat(LeaderElection.selectLeader(Map.of(2, end, 3, end), 4, 2, () -> List.of(1, 3)))
+        .contains(3);
+  }
+
+  @Test
   void comparesTheLogsOfAnEarlierVersionWithinOneEpoch() {
     assertThat(selectLeader(encodeWithoutEpochStarts(3, 20), encodeWithoutEpochStarts(3, 10)))
         .contains(1);

@@ -85,7 +85,7 @@ class ReplicaRecoveryTest {
       cluster.stopNodes(1, 2, 3);
       // Whichever node led last has an old copy of one partition, which ends within a batch.
       for (int number = 1; number <= 3; number++) {
-        Files.delete(cluster.getDataDirectory(number).resolve("log/.kafka_cleanshutdown"));
+        cluster.deleteShutdownFiles(number);
         Files.delete(
             cluster.getDataDirectory(number).resolve("log/recovery-point-offset-checkpoint"));
         try (FileChannel channel =

@@ -4,6 +4,7 @@ import static io.loglake.kafka.KafkaTestCluster.TOPIC;
 import static io.loglake.kafka.KafkaTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.loglake.core.Futures;
 import java.io.IOException;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplicaZonesTest {
+  private static final long PARTITION_BYTES = 1000;
+
   @Test
   void movesAReplicaToAZoneThatJoinsAfterTheTopicWasCreated(@TempDir Path directory)
       throws IOException, InterruptedException {
@@ -68,12 +71,38 @@ class ReplicaZonesTest {
     assertThat(moves).hasSize(8).filteredOn(ids -> ids.contains(4)).hasSize(4);
   }
 
+  @Test
+  void movesOnlyThePartitionsThatFitBesideTheRunningMoves() {
+    var states = Collections.nCopies(5, createState(new int[] {1, 2, 3}, 1, 2, 3));
+    var moving =
+        new PartitionRegistration(
+            new PartitionRecord()
+                .setReplicas(List.of(1, 4, 3, 2))
+                .setIsr(List.of(1, 2, 3))
+                .setAddingReplicas(List.of(4))
+                .setRemovingReplicas(List.of(2))
+                .setLeader(1));
+
+    assertThat(planMoves(states, Map.of(4, PARTITION_BYTES - 1))).isEmpty();
+    assertThat(planMoves(states, Map.of(4, 2 * PARTITION_BYTES, 5, 0L)))
+        .containsExactly(List.of(1, 4, 3), List.of(1, 4, 3));
+    assertThat(planMoves(List.of(moving, states.getFirst()), Map.of(4, PARTITION_BYTES))).isEmpty();
+  }
+
   private static List<List<Integer>> planMoves(
       List<PartitionRegistration> states, Integer... targetIds) {
+    return planMoves(states, Maps.toMap(List.of(targetIds), _ -> Long.MAX_VALUE));
+  }
+
+  private static List<List<Integer>> planMoves(
+      List<PartitionRegistration> states, Map<Integer, Long> spareBytesById) {
     Map<TopicPartition, PartitionRegistration> partitions = new HashMap<>();
     states.forEach(state -> partitions.put(new TopicPartition(TOPIC, partitions.size()), state));
     return ReplicaZones.planMoves(
-            partitions, Map.of(1, "a", 2, "a", 3, "b", 4, "c", 5, "c"), List.of(targetIds))
+            partitions,
+            Map.of(1, "a", 2, "a", 3, "b", 4, "c", 5, "c"),
+            spareBytesById,
+            Maps.toMap(partitions.keySet(), _ -> PARTITION_BYTES))
         .values()
         .stream()
         .map(move -> move.orElseThrow().targetReplicas())

@@ -140,7 +140,8 @@ final class MetadataLogScan {
       if (invalidSegment == null
           && (batch == null
               || batch.baseOffset() != validEnd.nextOffset()
-              || batch.partitionLeaderEpoch() < validEnd.leaderEpoch())) {
+              || batch.partitionLeaderEpoch() < validEnd.leaderEpoch()
+              || hasCorruptRaisedEpoch(batch))) {
         invalidSegment = segment;
       }
       if (batch == null) {
@@ -155,6 +156,25 @@ final class MetadataLogScan {
         nextIntactBatch = new BatchPosition(segment, position, batch.baseOffset());
       }
     }
+  }
+
+  /**
+   * Each epoch begins with a control batch, and only after the election state has that epoch. The
+   * epoch checkpoint must contradict such a batch too, because no checksum covers either file.
+   */
+  private boolean hasCorruptRaisedEpoch(RecordBatch batch) throws IOException {
+    int epoch = batch.partitionLeaderEpoch();
+    if (epoch <= lastBatchEnd.leaderEpoch()) {
+      return false;
+    }
+    if (!batch.isControlBatch()) {
+      return lastBatchEnd.leaderEpoch() >= 0 && lastBatchEnd.nextOffset() == batch.baseOffset();
+    }
+    return MetadataLogReplacement.readElectionState(directory)
+            .filter(state -> state.epoch() < epoch)
+            .isPresent()
+        && SegmentFiles.readLeaderEpochs(directory).stream()
+            .anyMatch(entry -> entry.startOffset() == batch.baseOffset() && entry.epoch() < epoch);
   }
 
   /** A snapshot has consecutive batches from offset 0, and a control batch at either end. */

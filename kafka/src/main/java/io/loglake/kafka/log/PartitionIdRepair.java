@@ -37,8 +37,8 @@ public final class PartitionIdRepair {
   private PartitionIdRepair() {}
 
   /**
-   * Restores corrupt topic ids, and removes the clean-shutdown file if a directory is missing or
-   * its topic is unknown. The metadata log must be intact.
+   * Restores corrupt topic ids, and removes the clean-shutdown file if a log lacks its end or its
+   * topic is unknown. The metadata log must be intact.
    *
    * @param allowsUnknownTopics if false, throws if a directory of an unknown topic has records
    */
@@ -75,12 +75,14 @@ public final class PartitionIdRepair {
         Files.deleteIfExists(getIdFile(directory));
       }
     }
+    // The shutdown of an earlier version left no SegmentManifest.
     // A partition that was assigned while the broker stopped has no recovery point.
     for (Map.Entry<TopicPartition, Long> point : logDirectory.readRecoveryPoints().entrySet()) {
       if (point.getValue() > 0
           && assignment.topicIds().containsKey(point.getKey())
-          && SegmentFiles.listSegments(logDirectory.getPartitionPath(point.getKey())).isEmpty()) {
-        LOG.warn("The segments of {} are missing in {}", point.getKey(), logDirectory.getPath());
+          && logDirectory.readLogEnd(point.getKey()).nextOffset() < point.getValue()) {
+        LOG.warn(
+            "The last records of {} are missing in {}", point.getKey(), logDirectory.getPath());
         logDirectory.markAsCrashed();
       }
     }
@@ -107,7 +109,7 @@ public final class PartitionIdRepair {
   }
 
   /** Returns no id if the file is missing or malformed. */
-  private static Optional<String> readTopicId(Path directory) throws IOException {
+  static Optional<String> readTopicId(Path directory) throws IOException {
     Path file = getIdFile(directory);
     Matcher matcher =
         CONTENT_PATTERN.matcher(

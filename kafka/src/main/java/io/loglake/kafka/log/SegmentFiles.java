@@ -145,6 +145,20 @@ public final class SegmentFiles {
     }
   }
 
+  /** Deletes the segments from {@code offset} on, and the producer snapshots that follow it. */
+  static void deleteSegmentsFrom(Path partitionDirectory, long offset) throws IOException {
+    NavigableMap<Long, Path> segments = indexSegments(partitionDirectory);
+    // An empty log may continue at a later offset, to which no snapshot applies.
+    boolean keepsSegments = segments.lowerKey(offset) != null;
+    deleteSnapshots(
+        partitionDirectory, snapshotOffset -> !keepsSegments || snapshotOffset > offset);
+    for (Path segment : segments.tailMap(offset, true).descendingMap().values()) {
+      Files.deleteIfExists(getIndexFile(segment));
+      Files.delete(segment);
+    }
+    Utils.flushDir(partitionDirectory);
+  }
+
   static long getBaseOffset(Path segment) {
     return Long.parseLong(MoreFiles.getNameWithoutExtension(segment));
   }

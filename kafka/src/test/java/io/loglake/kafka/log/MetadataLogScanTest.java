@@ -6,11 +6,22 @@ import static io.loglake.kafka.log.TestMetadataLogs.writeSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.message.LeaderChangeMessage;
 import org.apache.kafka.common.metadata.NoOpRecord;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.raft.ElectionState;
+import org.apache.kafka.raft.FileQuorumStateStore;
+import org.apache.kafka.server.common.KRaftVersion;
+import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,6 +29,9 @@ class MetadataLogScanTest {
   private static final ApiMessage[] THREE_RECORDS = {
     new NoOpRecord(), new NoOpRecord(), new NoOpRecord()
   };
+
+  /** The byte of a batch whose lowest bit adds 256 to the leader epoch. */
+  private static final int EPOCH_BYTE_INDEX = 14;
 
   @TempDir private Path directory;
 
@@ -30,6 +44,36 @@ class MetadataLogScanTest {
       assertThat(scanLog().findCorruptFile()).as("position %d", position).contains(segment);
       flipBit(segment, position);
     }
+  }
+
+  @Test
+  void findsARaisedEpochOfTheLastBatch() throws IOException {
+    Path segment = writeSegment(directory, 0, THREE_RECORDS);
+
+    flipBit(segment, Files.size(segment) / 3 * 2 + EPOCH_BYTE_INDEX);
+
+    assertThat(scanLog().findCorruptFile()).contains(segment);
+  }
+
+  @Test
+  void findsARaisedEpochOfALeaderChangeUnlessTheElectionStateHasIt() throws IOException {
+    Path segment = writeSegment(directory, 0, THREE_RECORDS);
+    long position = Files.size(segment);
+    MemoryRecords leaderChange =
+        MemoryRecords.withLeaderChangeMessage(
+            3, 0, 2, ByteBuffer.allocate(256), new LeaderChangeMessage());
+    Files.write(segment, Utils.toArray(leaderChange.buffer()), StandardOpenOption.APPEND);
+    SegmentFiles.openEpochCheckpoint(directory)
+        .write(List.of(new EpochEntry(1, 0), new EpochEntry(2, 3)));
+    writeElectionEpoch(1);
+    assertThat(scanLog().findCorruptFile()).isEmpty();
+
+    writeElectionEpoch(2);
+    flipBit(segment, position + EPOCH_BYTE_INDEX);
+    assertThat(scanLog().findCorruptFile()).contains(segment);
+
+    writeElectionEpoch(258);
+    assertThat(scanLog().findCorruptFile()).isEmpty();
   }
 
   @Test
@@ -94,6 +138,12 @@ class MetadataLogScanTest {
     assertThat(scanLog().trimCorruptPrefix()).isTrue();
     assertThat(scanLog().hasInvalidSegment()).isFalse();
     assertThat(scanLog().getValidEnd().nextOffset()).isEqualTo(3);
+  }
+
+  private void writeElectionEpoch(int epoch) {
+    new FileQuorumStateStore(MetadataLogReplacement.getStateFile(directory).toFile())
+        .writeElectionState(
+            ElectionState.withUnknownLeader(epoch, Set.of(1)), KRaftVersion.KRAFT_VERSION_0);
   }
 
   private MetadataLogScan scanLog() throws IOException {

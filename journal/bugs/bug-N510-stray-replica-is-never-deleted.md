@@ -1,0 +1,16 @@
+# N510: a Kafka node that is down when its replica's move ends keeps that replica
+
+**Found by** an independent model tester, as a regression of KZ3.
+
+**How it showed.** The old replica stayed as `TOPIC-N.<id>-stray`, with rows that a `DELETE` had removed. Its space was never freed.
+
+**Cause.** Kafka deletes a removed replica only while the broker runs. At a start it renames the directory, as it does for a deleted or unknown topic.
+
+**Fix.** `StrayReplicas` deletes such a directory if its topic id exists and all replicas of the partition are in sync on other nodes, or if committed metadata shows the topic's deletion.
+A directory with an unknown id or none stays, because in N403 and N423 it had the only records. The segments are truncated first, because Kafka keeps them open.
+
+**Test.** `StrayReplicasTest`.
+
+**Cost.** A run with a stray directory reads its metadata log once more.
+
+**Limits.** The directory of a deleted topic stays if the node's metadata log no longer has the deletion. So does an old replica of a partition that has been assigned to the node again.
