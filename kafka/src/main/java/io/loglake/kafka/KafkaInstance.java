@@ -63,6 +63,7 @@ final class KafkaInstance implements AutoCloseable {
     var storage =
         KafkaRaftServer.initializeLogDirs(
             configuration, LoggerFactory.getLogger(KafkaRaftServer.class), "");
+    boolean isController = configuration.processRoles().contains(ProcessRole.ControllerRole);
     sharedServer =
         new SharedServer(
             configuration,
@@ -79,7 +80,7 @@ final class KafkaInstance implements AutoCloseable {
           @Override
           public void raftManager_$eq(@Nullable KafkaRaftManager<ApiMessageAndVersion> manager) {
             if (manager != null) {
-              WitnessRaftLog.wrapLog(manager.client(), witness);
+              WitnessRaftLog.wrapLog(manager.client(), witness, isController);
               peerFilter.wrapQueue(manager.client());
             }
             super.raftManager_$eq(manager);
@@ -87,7 +88,7 @@ final class KafkaInstance implements AutoCloseable {
         };
     broker = new MarkerRetainingBroker(sharedServer, witness, peerFilter, logValidator);
     controller =
-        configuration.processRoles().contains(ProcessRole.ControllerRole)
+        isController
             ? new ControllerServer(sharedServer, KafkaRaftServer.configSchema(), storage._2())
             : null;
   }

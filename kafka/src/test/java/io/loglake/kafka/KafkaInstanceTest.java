@@ -1,6 +1,7 @@
 package io.loglake.kafka;
 
 import static io.loglake.kafka.KafkaTestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -14,6 +15,8 @@ import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.loader.LoaderManifest;
 import org.apache.kafka.image.publisher.MetadataPublisher;
+import org.apache.kafka.raft.RaftLog;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,6 +68,25 @@ class KafkaInstanceTest {
 
       cluster.startNodes(followerNumber);
       cluster.waitForRecordCount(0, 5);
+    }
+  }
+
+  @Test
+  void syncsTheMetadataLogOfABrokerBeforeItServesATopic() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.startControllers();
+      cluster.startNodes(2);
+      cluster.createTopic(List.of(List.of(2)));
+      cluster.produceRecords(0, 1, 100);
+
+      KafkaInstance kafka = getKafka(cluster, 2);
+      long appliedOffset = kafka.findBrokerMetadata().orElseThrow().image().offset();
+      RaftLog log = kafka.getSharedServer().raftManager().raftLog();
+      assertThat(log)
+          .extracting("log")
+          .isInstanceOfSatisfying(
+              UnifiedLog.class,
+              segments -> assertThat(segments.recoveryPoint()).isGreaterThan(appliedOffset));
     }
   }
 

@@ -19,8 +19,11 @@ public final class WitnessRaftLog {
 
   private WitnessRaftLog() {}
 
-  /** Must be called before the thread of {@code client} starts. */
-  public static void wrapLog(KafkaRaftClient<?> client, LogWitness witness) {
+  /**
+   * Must be called before the thread of {@code client} starts. Unless {@code isController}, also
+   * syncs each append. Kafka does not, but a broker's log replaces that of a lost only controller.
+   */
+  public static void wrapLog(KafkaRaftClient<?> client, LogWitness witness, boolean isController) {
     RaftLog log = (RaftLog) KafkaFields.readField(KafkaRaftClient.class, client, "log");
     KafkaFields.writeField(
         client,
@@ -30,6 +33,9 @@ public final class WitnessRaftLog {
             (_, method, arguments) -> {
               try {
                 Object result = method.invoke(log, arguments);
+                if (!isController && method.getName().equals("appendAsFollower")) {
+                  log.flush(false);
+                }
                 if (MODIFYING_METHODS.contains(method.getName())) {
                   witness.recordMetadataEnd(log.lastFetchedEpoch(), log.endOffset().offset());
                 }
