@@ -93,7 +93,9 @@ public final class CatalogRestorer {
         backups.checkNewestBackup(newestPath.get(), image);
       }
     }
+    // Statements may have been acknowledged during the wait.
     checkNoDefinitions();
+    var _ = SkippedDrops.applyDrops(state, image);
     Claim claim =
         createClaim(
             Longs.max(

@@ -9,10 +9,13 @@ import io.loglake.catalog.DefinitionKind;
 import io.loglake.catalog.RestoreOptions;
 import io.loglake.catalog.TestCluster;
 import io.loglake.catalog.client.CatalogClient;
+import io.loglake.catalog.state.Claim;
+import io.loglake.core.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -76,6 +79,26 @@ class SkippedDropsTest {
     emptyCatalog("third");
     client.restoreBackup(null);
     assertThat(client.findPropertyValue("view/daily")).isPresent();
+  }
+
+  @Test
+  void writesNoClaimIfADropDuringTheWaitRefusesTheRestore() throws IOException {
+    String prefix = Claim.getPrefix(client.getState().getHeader().storageId());
+    emptyCatalog("second");
+    client.synchronizeReplica();
+    ObjectStore store = client.getObjectStore();
+    List<ObjectStore.ObjectInfo> claims = store.listObjects(prefix).join();
+    var restorer =
+        new CatalogRestorer(client.getState(), store, client::submitCommand, new Random(1));
+
+    assertThatThrownBy(
+            () ->
+                restorer.restoreBackup(
+                    new RestoreOptions(null, false, Set.of(), Set.of()),
+                    () -> skipDrop(DefinitionKind.TABLE, "events")))
+        .hasMessageEndingWith("[table/events]");
+
+    assertThat(store.listObjects(prefix).join()).isNotEmpty().isEqualTo(claims);
   }
 
   @Test

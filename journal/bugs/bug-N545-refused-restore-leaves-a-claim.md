@@ -1,0 +1,8 @@
+# N545: a restore that a late drop refused had already written its claim
+
+- **Found by:** an independent model tester, by reading the fix for [LS10](bug-LS10-statements-around-a-restore.md).
+- **How it showed:** A `DROP TABLE IF EXISTS` during the restore's wait for a running owner refused the restore only at its last command. Its claim stayed, and would suspend the stopped previous owner at its next start.
+- **Cause:** Skipped drops were compared with the backup before the wait, but not after it.
+- **Fix:** They are compared again just before the claim.
+- **Limit:** A drop between the claim and the last command still refuses the restore and leaves the claim. Nothing is lost, and the next restore takes a higher one.
+- **Test:** `SkippedDropsTest.writesNoClaimIfADropDuringTheWaitRefusesTheRestore`.
