@@ -58,6 +58,10 @@ final class DiskAdmission {
     return catalog.isSuspended();
   }
 
+  String getCatalogIncarnationId() {
+    return catalog.getIncarnationId();
+  }
+
   /** Returns the id of the disk that the catalog admitted last for this node. */
   Optional<String> findAdmittedDiskId() {
     return catalog.findProperty(diskKey);

@@ -36,6 +36,9 @@ public interface DiskCatalog {
   /** Returns whether the catalog may be rolled back, and so may omit required paths. */
   boolean isSuspended();
 
+  /** Returns an id that changes when the catalog is emptied or restored. Never blocks. */
+  String getIncarnationId();
+
   Optional<String> findProperty(String key);
 
   /** Deletes the property if {@code value} is null. Returns false if it cannot be changed now. */

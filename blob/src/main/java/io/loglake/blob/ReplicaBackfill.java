@@ -63,6 +63,12 @@ final class ReplicaBackfill implements AutoCloseable {
   /** False if the catalog named no object, as before a restore. */
   private boolean isVerifiedByCatalog;
 
+  /** The incarnation of the catalog to which {@code isVerifiedByCatalog} refers. */
+  private @Nullable String checkedIncarnationId;
+
+  /** Whether the disk is recorded, ready and caught up. It may still have to become current. */
+  private boolean isBackfilled;
+
   /** The result of the previous check. */
   private Set<String> unavailablePaths = Set.of();
 
@@ -96,7 +102,7 @@ final class ReplicaBackfill implements AutoCloseable {
   BlobProtocol.DiskStatus getDiskStatus() {
     return new BlobProtocol.DiskStatus(
         admission.isAdmitted(),
-        lacksUnavailableObject,
+        lacksUnavailableObject && waitReason != null,
         findWaitReason().map(BlobService::removeDetails).orElse(""));
   }
 
@@ -151,6 +157,13 @@ final class ReplicaBackfill implements AutoCloseable {
 
   /** Returns whether nothing is left to do. */
   private boolean runRound() throws IOException, InterruptedException {
+    if (!isBackfilled) {
+      isBackfilled = backfillDisk();
+    }
+    return waitReason == null && tryMarkCurrent() && isBackfilled;
+  }
+
+  private boolean backfillDisk() throws IOException, InterruptedException {
     disk.addMembers(placement);
     if (waitReason != null && !isVerifiedByCatalog && !admitDisk()) {
       return false;
@@ -159,18 +172,36 @@ final class ReplicaBackfill implements AutoCloseable {
     if (waitReason != null || !disk.getState().isCaughtUp()) {
       copyShare();
     }
-    if (waitReason == null && (isVerifiedByCatalog || startedWithoutMarkers)) {
-      // A catalog and a disk that were rolled back together would confirm each other.
-      if (admission.isCatalogSuspended()) {
-        return false;
+    return isRecorded && waitReason == null && disk.getState().isCaughtUp();
+  }
+
+  /** Returns whether the disk is current. A check against a catalog ends with its restore. */
+  private boolean tryMarkCurrent() throws IOException, InterruptedException {
+    if (disk.getWitness().isCurrent()) {
+      return true;
+    }
+    // A catalog and a disk that were rolled back together would confirm each other.
+    if (admission.isCatalogSuspended()) {
+      return false;
+    }
+    if (!startedWithoutMarkers
+        && !admission.getCatalogIncarnationId().equals(checkedIncarnationId)) {
+      if (!placement.isLargeCluster()) {
+        disk.copyMarkers(fetchShares(Integer.MAX_VALUE).values().values());
       }
+      var _ = admitDisk();
+      // The next round sees whether the catalog changed during the check.
+      return false;
+    }
+    if (isVerifiedByCatalog || startedWithoutMarkers) {
       disk.getWitness().markCurrent();
     }
-    return isRecorded && waitReason == null && disk.getState().isCaughtUp();
+    return disk.getWitness().isCurrent();
   }
 
   /** Copies the under-replicated objects, and returns whether no required one is unavailable. */
   private boolean admitDisk() throws IOException, InterruptedException {
+    String incarnationId = admission.getCatalogIncarnationId();
     boolean isPending = isDiskPending();
     MissingReplicas missing = admission.findMissingReplicas(isPending);
     // A backup can be superseded and deleted during a check, so only a repeated result is reported.
@@ -199,6 +230,7 @@ final class ReplicaBackfill implements AutoCloseable {
     }
     admission.markAdmitted();
     isVerifiedByCatalog = missing.requiredCount() > 0;
+    checkedIncarnationId = incarnationId;
     return true;
   }
 

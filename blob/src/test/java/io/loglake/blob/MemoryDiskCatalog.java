@@ -18,6 +18,8 @@ final class MemoryDiskCatalog implements DiskCatalog {
 
   volatile boolean isSuspended;
 
+  volatile String incarnationId = "";
+
   /** Runs in each check of the required paths, and may pass a further path to its visitor. */
   volatile Consumer<Consumer<String>> backupPathSource = _ -> {};
 
@@ -53,6 +55,11 @@ final class MemoryDiskCatalog implements DiskCatalog {
   @Override
   public boolean isSuspended() {
     return isSuspended;
+  }
+
+  @Override
+  public String getIncarnationId() {
+    return incarnationId;
   }
 
   @Override

@@ -56,6 +56,11 @@ record BlobDiskCatalog(CatalogClient catalog) implements DiskCatalog {
   }
 
   @Override
+  public String getIncarnationId() {
+    return catalog.getIncarnationId();
+  }
+
+  @Override
   public Optional<String> findProperty(String key) {
     return findVersionedProperty(key).map(Property::value);
   }

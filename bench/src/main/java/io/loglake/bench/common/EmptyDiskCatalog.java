@@ -32,6 +32,11 @@ public final class EmptyDiskCatalog implements DiskCatalog {
   }
 
   @Override
+  public String getIncarnationId() {
+    return "";
+  }
+
+  @Override
   public Optional<String> findProperty(String key) {
     return Optional.empty();
   }

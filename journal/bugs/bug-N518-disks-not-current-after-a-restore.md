@@ -1,0 +1,9 @@
+# N518: after a restore, rebooted blob disks never became current
+
+- **Found by:** an independent model tester of the fix for [N383](bug-N383-rolled-back-machine.md).
+- **How it showed:** All machines rebooted, and the catalog was emptied and restored. A later reboot of the catalog's machine, with one blob node down, left the catalog suspended.
+- **Cause:** A disk was checked once, against the catalog of that time. An emptied catalog verified nothing. In the reverse case, a check against a rolled-back catalog made the disk current after the restore.
+- **Fix:** The check records the catalog's incarnation. A disk that is not current copies the markers and is checked again when that changes. Its node stays ready meanwhile.
+- **Test:** `RestoredCatalogTest`, both cases.
+- **Cost:** One more check of each such disk after a restore.
+- **Limit:** Disks that reboot before a new cluster's first backup become current only at their next start.
