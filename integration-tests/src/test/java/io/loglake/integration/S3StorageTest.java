@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.sun.net.httpserver.HttpServer;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
@@ -14,9 +15,11 @@ import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.s3.S3ObjectStore;
+import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.PortRange;
 import java.io.IOException;
+import java.io.StringReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -26,8 +29,11 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -205,6 +211,8 @@ class S3StorageTest {
       Programs.runLogLake(importCommand).requireSuccess();
       assertThat(cluster.queryRows("SELECT sum(id) FROM imported")).containsExactly("3");
 
+      assertDefersConfirmationOfAFullStore(settings, bucket);
+
       cluster.getLocalCluster().stop();
       assertThatThrownBy(
               () ->
@@ -218,9 +226,47 @@ class S3StorageTest {
     }
   }
 
+  /** The endpoint is first full, then a mirror, and then a gateway to {@code bucket}. */
+  private static void assertDefersConfirmationOfAFullStore(String settings, S3ObjectStore bucket)
+      throws IOException {
+    var writeHandler = new AtomicReference<ToIntFunction<String>>(_ -> 507);
+    HttpServer endpoint =
+        startListingServer(
+            () -> Futures.await(bucket.listObjects("catalog-claims/")),
+            path -> writeHandler.get().applyAsInt(path));
+    var properties = new Properties();
+    properties.load(
+        new StringReader(
+            settings + "\ns3.endpoint=http://127.0.0.1:" + endpoint.getAddress().getPort()));
+    try (var connection = ClusterConnection.open(new Settings(Maps.fromProperties(properties)))) {
+      Runnable write =
+          () -> Futures.await(connection.getObjectStore().writeObject("deferred", new byte[1]));
+      assertThatThrownBy(write::run).hasFieldOrPropertyWithValue("errorCode", ErrorCode.DISK_FULL);
+
+      writeHandler.set(_ -> 200);
+      assertThatThrownBy(write::run).hasMessageContaining("is not that of the catalog member");
+
+      writeHandler.set(
+          path -> {
+            Futures.await(bucket.writeObject(path.substring("/checked/".length()), new byte[1]));
+            return 200;
+          });
+      write.run();
+      assertThat(Futures.await(bucket.listObjects("deferred"))).hasSize(1);
+    } finally {
+      endpoint.stop(0);
+    }
+  }
+
   /** Starts an S3 server that lists {@code objects} for every prefix, and discards writes. */
   private static HttpServer startListingServer(Supplier<List<ObjectInfo>> objects)
       throws IOException {
+    return startListingServer(objects, _ -> 200);
+  }
+
+  /** {@code writeHandler} maps the URL path of a PUT request to its HTTP status. */
+  private static HttpServer startListingServer(
+      Supplier<List<ObjectInfo>> objects, ToIntFunction<String> writeHandler) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
@@ -229,7 +275,11 @@ class S3StorageTest {
           try (exchange) {
             if (!exchange.getRequestMethod().equals("GET")) {
               exchange.getResponseHeaders().add("ETag", "\"discarded\"");
-              exchange.sendResponseHeaders(200, -1);
+              exchange.sendResponseHeaders(
+                  exchange.getRequestMethod().equals("PUT")
+                      ? writeHandler.applyAsInt(exchange.getRequestURI().getPath())
+                      : 200,
+                  -1);
               return;
             }
             byte[] listing =

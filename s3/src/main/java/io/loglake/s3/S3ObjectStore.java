@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -78,6 +79,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private final ExecutorService writeExecutor = createExecutor();
 
+  private volatile Function<String, CompletableFuture<Void>> writeGuard =
+      _ -> CompletableFuture.allOf();
+
   public S3ObjectStore(Settings settings) {
     bucket = settings.get(BUCKET);
     if (settings.get(ACCESS_KEY_ID).isBlank() || settings.get(SECRET_ACCESS_KEY).isBlank()) {
@@ -125,8 +129,17 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         REQUESTS_PER_PRIORITY, Thread.ofVirtual().name("s3-", 0).factory());
   }
 
+  /** Each later write waits for {@code guard}'s result for its path, and fails if that fails. */
+  public void setWriteGuard(Function<String, CompletableFuture<Void>> guard) {
+    writeGuard = guard;
+  }
+
   @Override
   public CompletableFuture<Void> writeObject(String path, byte[] content) {
+    return writeGuard.apply(path).thenCompose(_ -> putObject(path, content));
+  }
+
+  private CompletableFuture<Void> putObject(String path, byte[] content) {
     RequestBody body =
         RequestBody.fromContentProvider(
             () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");

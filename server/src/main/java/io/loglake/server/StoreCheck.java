@@ -48,6 +48,16 @@ final class StoreCheck {
   private final ClusterConnection connection;
   private final Location location;
 
+  /** The latest attempt to confirm a store that was full at the start. */
+  private @Nullable CompletableFuture<Void> deferredConfirmation;
+
+  private enum Comparison {
+    CONFIRMED,
+    /** The store has a member's claims, but no space for the probe. */
+    STORE_FULL,
+    UNANSWERED
+  }
+
   /** The settings that select a store. Both are empty for the blob service. */
   private record Location(String bucket, String endpoint) {
     @Override
@@ -88,16 +98,27 @@ final class StoreCheck {
                 .getObjectStore()
                 .listObjects(PROBE_PREFIX + Json.decode(request, String.class))
                 .thenApply(objects -> Json.encode(!objects.isEmpty())));
-    compareWithMembers();
+    var _ = compareWithMembers();
   }
 
   /**
-   * Returns once a member has confirmed the store; throws {@code UNAVAILABLE} after the timeout.
+   * Returns once a member has confirmed the store; throws {@code UNAVAILABLE} after the timeout. A
+   * full store must still serve reads and drops, so only its writes wait for the confirmation.
    */
   void awaitConfirmation(Duration timeout) {
     long startNanos = System.nanoTime();
-    while (!compareWithMembers()) {
-      String problem = "No catalog member has confirmed the object store: " + location;
+    for (Comparison result = compareWithMembers();
+        result != Comparison.CONFIRMED;
+        result = compareWithMembers()) {
+      if (result == Comparison.STORE_FULL
+          && connection.getObjectStore() instanceof S3ObjectStore store) {
+        LOG.warn("The object store is full, and is confirmed before the first write: {}", location);
+        store.setWriteGuard(
+            path ->
+                path.startsWith(PROBE_PREFIX) ? CompletableFuture.allOf() : confirmBeforeWrite());
+        return;
+      }
+      String problem = formatUnconfirmedMessage();
       if (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) >= 0
           || connection.getCatalog().isClosed()) {
         throw new LogLakeException(ErrorCode.UNAVAILABLE, problem);
@@ -105,6 +126,29 @@ final class StoreCheck {
       LOG.warn("{}", problem);
       Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
     }
+  }
+
+  /** Concurrent writes share one attempt. */
+  private synchronized CompletableFuture<Void> confirmBeforeWrite() {
+    if (deferredConfirmation == null || deferredConfirmation.isCompletedExceptionally()) {
+      deferredConfirmation =
+          CompletableFuture.runAsync(this::requireConfirmation, Thread::startVirtualThread);
+    }
+    return deferredConfirmation;
+  }
+
+  private void requireConfirmation() {
+    Comparison result = compareWithMembers();
+    if (result == Comparison.STORE_FULL) {
+      throw new LogLakeException(ErrorCode.DISK_FULL, "The object store is full: " + location);
+    }
+    if (result == Comparison.UNANSWERED) {
+      throw new LogLakeException(ErrorCode.UNAVAILABLE, formatUnconfirmedMessage());
+    }
+  }
+
+  private String formatUnconfirmedMessage() {
+    return "No catalog member has confirmed the object store: " + location;
   }
 
   /** A member calls this once the catalog is ready. */
@@ -147,8 +191,8 @@ final class StoreCheck {
     }
   }
 
-  /** Returns false if no member answers. Throws unless most of the answers name this store. */
-  private boolean compareWithMembers() {
+  /** Throws unless most of the answers name this store. */
+  private Comparison compareWithMembers() {
     List<String> addresses = CatalogSettings.getMemberAddresses(connection.getSettings());
     BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
     for (String address : addresses) {
@@ -157,6 +201,7 @@ final class StoreCheck {
               .whenComplete((result, _) -> replies.add(new Reply(address, result)));
     }
     int equalCount = 0;
+    boolean isStoreFull = false;
     List<Reply> differentReplies = new ArrayList<>();
     for (int count = 0; count < addresses.size() && 2 * equalCount <= addresses.size(); count++) {
       Reply reply = Uninterruptibles.takeUninterruptibly(replies);
@@ -173,7 +218,11 @@ final class StoreCheck {
           differentReplies.add(reply);
         }
       } catch (LogLakeException failure) {
-        LOG.warn("Comparing the object store with that of {} failed", reply.address, failure);
+        if (failure.getErrorCode() == ErrorCode.DISK_FULL) {
+          isStoreFull = true;
+        } else {
+          LOG.warn("Comparing the object store with that of {} failed", reply.address, failure);
+        }
       }
     }
     if (!differentReplies.isEmpty() && differentReplies.size() >= equalCount) {
@@ -185,7 +234,10 @@ final class StoreCheck {
                   differentReplies.getFirst().address,
                   differentReplies.getFirst().location));
     }
-    return equalCount > 0;
+    if (equalCount > 0) {
+      return Comparison.CONFIRMED;
+    }
+    return isStoreFull ? Comparison.STORE_FULL : Comparison.UNANSWERED;
   }
 
   /**
