@@ -1,5 +1,6 @@
 package io.loglake.catalog.backup;
 
+import com.google.common.collect.Iterables;
 import io.loglake.catalog.state.CatalogStateMachine;
 import io.loglake.catalog.state.Claim;
 import io.loglake.catalog.state.Command;
@@ -13,6 +14,7 @@ import io.loglake.core.storage.ForwardingObjectStore;
 import io.loglake.core.storage.ObjectStore;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -41,22 +43,28 @@ public final class StoreOwnership {
 
   /** Throws {@code UNAVAILABLE} unless the catalog owned its objects when this call began. */
   public void checkOwnership() {
-    checkOwnership(false);
+    checkOwnership(false, false);
   }
 
   /** Checks ownership, then stores a new claim. */
   public void renewClaim() {
-    checkOwnership(true);
+    renewClaim(false);
   }
 
-  private void checkOwnership(boolean addsClaim) {
+  /**
+   * @param trustsLocalState whether the operator declared that the catalog was not rolled back. A
+   *     majority of the blob nodes then ends a suspension, unless a reachable node shows a
+   *     rollback.
+   */
+  public void renewClaim(boolean trustsLocalState) {
+    checkOwnership(true, trustsLocalState);
+  }
+
+  private void checkOwnership(boolean addsClaim, boolean trustsLocalState) {
     Position position = stateMachine.getState().getPosition();
     String storageId = stateMachine.getState().getHeader().storageId();
     // A later suspension changes the position, which fails the command.
-    ObjectStore store =
-        stateMachine.getState().getHeader().suspension() == null
-            ? objectStore
-            : new RollbackTolerantStore(objectStore);
+    ObjectStore store = selectStore(trustsLocalState);
     var claimStore = new ClaimStore(store, storageId);
     List<Claim> storedClaims = claimStore.listClaims();
     long backupSequence = findBackupSequence(store, storageId);
@@ -76,6 +84,17 @@ public final class StoreOwnership {
             });
   }
 
+  private ObjectStore selectStore(boolean trustsLocalState) {
+    Suspension suspension = stateMachine.getState().getHeader().suspension();
+    if (suspension == null) {
+      return objectStore;
+    }
+    // A log that lost even its first entry is not current, whatever the operator declares.
+    return trustsLocalState && suspension.sequence() > 1
+        ? new ReachableNodesStore(objectStore)
+        : new RollbackTolerantStore(objectStore);
+  }
+
   /** A log that lost even its first entry has a new storage id, so any backup may be its own. */
   private long findBackupSequence(ObjectStore store, String storageId) {
     var backups = new CatalogBackups(store);
@@ -86,6 +105,26 @@ public final class StoreOwnership {
             .mapToLong(CatalogBackups::parseSequence)
             .reduce(sequence, Math::max)
         : sequence;
+  }
+
+  /** Adds the objects of reachable nodes that answer later than the majority. */
+  private static final class ReachableNodesStore extends ForwardingObjectStore {
+    ReachableNodesStore(ObjectStore delegate) {
+      super(delegate);
+    }
+
+    @Override
+    public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
+      return super.listObjectsFromQuorum(prefix)
+          .thenCombine(
+              listObjects(prefix),
+              (quorumObjects, reachableObjects) -> {
+                Map<String, ObjectInfo> objectsByPath = new TreeMap<>();
+                Iterables.concat(quorumObjects, reachableObjects)
+                    .forEach(object -> objectsByPath.put(object.path(), object));
+                return List.copyOf(objectsByPath.values());
+              });
+    }
   }
 
   /** Lists as a restore does: blob disks may have been rolled back together with the catalog. */

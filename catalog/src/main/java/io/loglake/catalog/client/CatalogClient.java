@@ -437,7 +437,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
   @Override
   protected void synchronizeActiveReplica() {
     awaitOwnershipCheck();
-    state.getHeader().checkNotSuspended();
+    state.checkNotSuspended();
   }
 
   /** Synchronizes the replica until the catalog is either in service or needs a restore. */
@@ -448,7 +448,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
         () -> {
           reads.awaitRead(Duration.ofNanos(deadlineNanos - System.nanoTime()));
           if (!state.getHeader().needsRestore()) {
-            state.getHeader().checkNotSuspended();
+            state.checkNotSuspended();
           }
           return true;
         });
@@ -524,7 +524,7 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
                 catalogId, ObjectPaths.createRandomId(new SecureRandom()), true, reason)),
         new SubmissionAttempts(),
         () -> {});
-    return new Suspension(true, reason, 0).createError();
+    return new Suspension(true, reason, 0).createError(List.of());
   }
 
   private void catchUp(String address, Position start) {

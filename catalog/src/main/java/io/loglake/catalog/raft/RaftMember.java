@@ -59,6 +59,8 @@ public final class RaftMember implements AutoCloseable {
   private final Thread supervisor;
   private volatile @Nullable RatisInstance instance;
   private volatile boolean hasRecovered;
+  private volatile boolean isLogTrusted;
+  private volatile long initialLastIndex = Long.MAX_VALUE;
   private int electionTimeoutFactor = 1;
 
   /**
@@ -123,6 +125,21 @@ public final class RaftMember implements AutoCloseable {
     return hasRecovered
         ? Optional.empty()
         : Optional.of("The catalog member waits for the other members");
+  }
+
+  /** Returns whether {@code catalog.trust_local_state} declares this member's log to be current. */
+  public boolean isLogTrusted() {
+    return isLogTrusted;
+  }
+
+  public void revokeLogTrust() {
+    isLogTrusted = false;
+  }
+
+  /** Returns whether the state includes an entry that the log lacked at the member's start. */
+  public boolean hasAppliedNewEntry() {
+    return instance instanceof RatisInstance running
+        && running.getAppliedIndex() > initialLastIndex;
   }
 
   public boolean hasSlowDisk() {
@@ -257,6 +274,10 @@ public final class RaftMember implements AutoCloseable {
             state)) {
       running.start();
       hasStarted = true;
+      Progress initialProgress = running.getProgress();
+      initialLastIndex = initialProgress.lastEntry().index();
+      isLogTrusted =
+          trustOverride.isEnabled() && !running.getGate().isKnownToBeOutdated(initialProgress);
       instance = running;
       try {
         do {

@@ -176,7 +176,7 @@ final class RatisInstance implements AutoCloseable {
   /** Samples the work that waits for the disk. Only the supervisor calls it, once per interval. */
   void sampleDiskProgress() throws IOException {
     RaftLog log = getDivision().getRaftLog();
-    long appliedIndex = stateMachine.getLastAppliedTermIndex().getIndex();
+    long appliedIndex = getAppliedIndex();
     long completedCount = persistCount.get();
     termWrites.recordSample(getStoredTerm(), getDivision().getInfo().getCurrentTerm());
     logFlushes.recordSample(log.getFlushIndex(), log.getNextIndex() - 1);
@@ -249,6 +249,10 @@ final class RatisInstance implements AutoCloseable {
     return createProgress(
         getDivision().getInfo().getCurrentTerm(),
         getDivision().getRaftLog().getLastEntryTermIndex());
+  }
+
+  long getAppliedIndex() {
+    return stateMachine.getLastAppliedTermIndex().getIndex();
   }
 
   CompletableFuture<Void> awaitApplied(long index) {

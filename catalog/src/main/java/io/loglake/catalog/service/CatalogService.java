@@ -239,7 +239,7 @@ public final class CatalogService implements AutoCloseable {
         CatalogProtocol.MAX_POLL_DURATION,
         () -> publisher.completePolls(true));
     tasks.startTask("catalog-term", TERM_CHECK_INTERVAL, this::startTermIfElected);
-    startLeaderTask("catalog-claim", NODE_CHECK_INTERVAL, Leadership::renewClaimIfDue);
+    tasks.startTask("catalog-claim", NODE_CHECK_INTERVAL, this::renewClaimIfLeader);
     startLeaderTask("catalog-nodes", NODE_CHECK_INTERVAL, Leadership::updateNodesAndEpoch);
     startLeaderTask("catalog-backup", BACKUP_CHECK_INTERVAL, Leadership::runBackupRound);
     startLeaderTask("catalog-settle", Duration.ofSeconds(1), Leadership::settleFiles);
@@ -313,6 +313,18 @@ public final class CatalogService implements AutoCloseable {
                         .exceptionally(_ -> false))
             .toList();
     return replies.stream().filter(Futures::await).count();
+  }
+
+  /**
+   * {@code catalog.trust_local_state} covers no suspension that begins after the member's start.
+   */
+  private void renewClaimIfLeader() {
+    if (member.isLogTrusted()
+        && member.hasAppliedNewEntry()
+        && stateMachine.getState().getHeader().suspension() == null) {
+      member.revokeLogTrust();
+    }
+    findLeadership().ifPresent(leader -> leader.renewClaimIfDue(member.isLogTrusted()));
   }
 
   private void startLeaderTask(String name, Duration interval, Consumer<Leadership> task) {

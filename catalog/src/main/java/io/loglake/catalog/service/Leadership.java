@@ -63,6 +63,7 @@ final class Leadership {
   private final CatalogBackups backups;
   private final Counter deletedObjects;
   private final RateLimiter errorLimiter = RateLimiter.create(1.0 / 60);
+  private final RateLimiter suspensionLogLimiter = RateLimiter.create(0.1);
   private long epochCheckMillis;
   private long nextBackupMillis;
   private long backupRetryMillis;
@@ -146,16 +147,28 @@ final class Leadership {
   }
 
   /** A suspension that a successful check can end is checked at every call. */
-  void renewClaimIfDue() {
+  void renewClaimIfDue(boolean trustsLocalState) {
     long nowMillis = getCatalogTimeMillis();
     Suspension suspension = state.getHeader().suspension();
     if (suspension != null && suspension.needsRestore()) {
       if (errorLimiter.tryAcquire()) {
-        LOGGER.error("{}", suspension.createError().getMessage());
+        LOGGER.error("{}", suspension.createError(state.getNodes()).getMessage());
       }
     } else if (suspension != null || nowMillis >= nextClaimMillis) {
       nextClaimMillis = nowMillis + claimIntervalMillis;
-      ownership.renewClaim();
+      try {
+        ownership.renewClaim(trustsLocalState);
+      } catch (LogLakeException failure) {
+        if (suspension == null) {
+          throw failure;
+        }
+        if (suspensionLogLimiter.tryAcquire()) {
+          LOGGER.warn(
+              "{}; cause: {}",
+              suspension.createError(state.getNodes()).getMessage(),
+              failure.getMessage());
+        }
+      }
     }
   }
 
@@ -172,7 +185,7 @@ final class Leadership {
     CompletableFuture<Void> round = nextBackupRound;
     nextBackupRound = new CompletableFuture<>();
     try {
-      state.getHeader().checkNotSuspended();
+      state.checkNotSuspended();
       writeBackupIfDue();
       hasBackupFailed = false;
       round.complete(null);

@@ -61,7 +61,7 @@ public abstract class AbstractCatalog implements Catalog {
   /** As {@link #synchronizeReplica}; throws {@code UNAVAILABLE} if the catalog is suspended. */
   protected void synchronizeActiveReplica() {
     synchronizeReplica();
-    state.getHeader().checkNotSuspended();
+    state.checkNotSuspended();
   }
 
   /** Throws {@code UNAVAILABLE} if the catalog lost its definitions and awaits their restore. */

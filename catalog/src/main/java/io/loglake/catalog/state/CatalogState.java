@@ -97,12 +97,6 @@ public final class CatalogState {
       return suspension != null && suspension.needsRestore();
     }
 
-    public void checkNotSuspended() {
-      if (suspension != null) {
-        throw suspension.createError();
-      }
-    }
-
     public boolean isInitialized() {
       return !catalogId.isEmpty();
     }
@@ -334,6 +328,12 @@ public final class CatalogState {
 
   public Header getHeader() {
     return header;
+  }
+
+  public void checkNotSuspended() {
+    if (getHeader().suspension() instanceof Suspension suspension) {
+      throw suspension.createError(getNodes());
+    }
   }
 
   public long getSequence() {

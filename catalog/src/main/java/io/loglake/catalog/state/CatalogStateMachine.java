@@ -180,7 +180,7 @@ public final class CatalogStateMachine {
     Suspension suspension = state.getHeader().suspension();
     if (suspension != null && !isAllowedWhileSuspended(request.command())) {
       // The result is not remembered, so that a retry succeeds after the suspension.
-      return CommandResult.createError(suspension.createError());
+      return CommandResult.createError(suspension.createError(state.getNodes()));
     }
     CommandResult result;
     try {

@@ -100,7 +100,7 @@ final class OwnershipApplier {
     Header header = state.getHeader();
     if (header.suspension() != null) {
       if (header.needsRestore()) {
-        return CommandResult.createError(header.suspension().createError());
+        return CommandResult.createError(header.suspension().createError(state.getNodes()));
       }
       var _ =
           deltaEmitter.apply(

@@ -178,7 +178,7 @@ final class OwnershipSimulation {
     }
 
     void writeBackup() {
-      state.getHeader().checkNotSuspended();
+      state.checkNotSuspended();
       submitAsLeader(
           new CatalogBackups(faultyStore).writeBackup(state.createImage(false), ownership));
     }
