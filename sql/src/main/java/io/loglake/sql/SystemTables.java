@@ -10,6 +10,7 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.engine.memory.Cancellation;
 import io.loglake.engine.memory.QueryContext.Counter;
+import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.sql.SystemSchema.Dependency;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.parser.StatementParser;
@@ -69,9 +70,8 @@ final class SystemTables {
     schema.defineTable(
         "source_offsets",
         "table_name text, source_partition int4, next_offset int8, topic_id text",
-        Dependency.CONTENTS.withReplayCheck(),
         environment ->
-            environment.listReadableTables().stream()
+            readCompleteTables(environment).stream()
                 .flatMap(
                     table ->
                         new TreeMap<>(table.getSourcePositions())
@@ -86,9 +86,8 @@ final class SystemTables {
     schema.defineTable(
         "files",
         "table_name text, path text, compaction_level int4, row_count int8, size_bytes int8, bucket_start int4, bucket_end int4, min_time timestamp, max_time timestamp",
-        Dependency.CONTENTS.withReplayCheck(),
         environment ->
-            environment.listReadableTables().stream()
+            readCompleteTables(environment).stream()
                 .flatMap(
                     table ->
                         listFiles(table).stream()
@@ -104,11 +103,36 @@ final class SystemTables {
                                         file.buckets().end(),
                                         toTimestamp(file.times().minMillis()),
                                         toTimestamp(file.times().maxMillis())))));
-    schema.defineTable(
+    schema.defineSource(
         "tables",
         "table_name text, table_oid oid, row_count int8, file_count int8, size_bytes int8, rejected_count int8, last_commit_at timestamptz, max_time timestamp, options map",
-        Dependency.createForDefinitionColumns(TABLE_DEFINITION_COLUMN_INDEXES).withReplayCheck(),
-        environment -> streamTableSummaries(environment.listReadableTables()));
+        Dependency.createForDefinitionColumns(TABLE_DEFINITION_COLUMN_INDEXES),
+        this::createTableSummarySource);
+  }
+
+  /** A plan that reads only the tables' definitions also answers during a replay. */
+  private Relation.Source createTableSummarySource(
+      StatementEnvironment environment, List<ColumnReference> outputs) {
+    return new Relation.Source(
+        outputs,
+        1000,
+        true,
+        indexes -> {
+          List<TableSnapshot> tables =
+              TABLE_DEFINITION_COLUMN_INDEXES.containsAll(indexes)
+                  ? environment.listReadableTables()
+                  : readCompleteTables(environment);
+          Relation.Source source =
+              Relation.createSource(
+                  outputs, tables.size(), true, () -> streamTableSummaries(tables).iterator());
+          return source.opener().apply(indexes);
+        });
+  }
+
+  private static List<TableSnapshot> readCompleteTables(StatementEnvironment environment) {
+    return environment.listReadableTables().stream()
+        .map(table -> ReplayCheck.requireComplete(environment, table))
+        .toList();
   }
 
   private void defineClusterTables(
@@ -178,7 +202,7 @@ final class SystemTables {
     schema.defineSource(
         "rejected_records",
         "table_name text, source_partition int4, source_offset int8, reason text, payload bytea, arrival_time timestamptz",
-        Dependency.CONTENTS.withReplayCheck(),
+        Dependency.CONTENTS,
         (environment, outputs) ->
             new Relation.Source(
                 outputs,
@@ -187,7 +211,9 @@ final class SystemTables {
                 indexes ->
                     new RejectedRecordStream(
                         objectStore,
-                        environment.readRejectedRecordTables(),
+                        environment.readRejectedRecordTables().stream()
+                            .map(table -> ReplayCheck.requireComplete(environment, table))
+                            .toList(),
                         environment.getUser().isRestricted(),
                         indexes,
                         Cancellation.CONTEXT.get())));
@@ -250,7 +276,7 @@ final class SystemTables {
                   CatalogTables.computeOid(table.getDefinition().tableId()),
                   table.getRowCount(),
                   files.size(),
-                  sumSizeBytes(files),
+                  files.stream().mapToLong(DataFile::sizeBytes).sum(),
                   table.getRejectedFiles().stream().mapToLong(DataFile::rowCount).sum(),
                   commitTimeBySnapshotId.get(table.getVersion()),
                   toTimestamp(
@@ -298,11 +324,7 @@ final class SystemTables {
     return rows.stream().filter(row -> reader.canReadTable(tableId.applyAsLong(row)));
   }
 
-  static long sumSizeBytes(List<DataFile> files) {
-    return files.stream().mapToLong(DataFile::sizeBytes).sum();
-  }
-
-  static List<DataFile> listFiles(TableSnapshot table) {
+  private static List<DataFile> listFiles(TableSnapshot table) {
     return table.findFiles(BucketRange.ALL, TimeRange.ALL);
   }
 

@@ -98,7 +98,9 @@ class SkippedDropsTest {
                     () -> skipDrop(DefinitionKind.TABLE, "events")))
         .hasMessageEndingWith("[table/events]");
 
-    assertThat(store.listObjects(prefix).join()).isNotEmpty().isEqualTo(claims);
+    assertThat(store.listObjects(prefix).join())
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(claims);
   }
 
   @Test

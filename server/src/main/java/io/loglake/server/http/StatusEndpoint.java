@@ -9,7 +9,6 @@ import com.sun.net.httpserver.HttpExchange;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Catalog.SnapshotSummary;
 import io.loglake.catalog.CatalogSnapshot;
-import io.loglake.catalog.ReplayProgress;
 import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.storage.ObjectStore;
@@ -79,8 +78,8 @@ public final class StatusEndpoint {
   record TableStatus(
       @JsonIgnore long tableId,
       String name,
-      @Nullable Long rowCount,
-      @Nullable Long rejectedRecords,
+      long rowCount,
+      long rejectedRecords,
       @Nullable Long fileCount,
       @Nullable Long freshnessMs,
       @Nullable Long lagRecords,
@@ -178,7 +177,6 @@ public final class StatusEndpoint {
                   table ->
                       describeTable(
                           table,
-                          ReplayProgress.isIncomplete(snapshot, table.getDefinition()),
                           partitionsByTable.getOrDefault(
                               table.getDefinition().tableId(), List.of()),
                           commitsByTable.getOrDefault(table.getDefinition().tableId(), List.of()),
@@ -214,7 +212,6 @@ public final class StatusEndpoint {
 
   private TableStatus describeTable(
       TableSnapshot table,
-      boolean isReplaying,
       List<PartitionStatus> partitions,
       List<SnapshotSummary> commits,
       TableProblems problems) {
@@ -234,8 +231,8 @@ public final class StatusEndpoint {
     return new TableStatus(
         table.getDefinition().tableId(),
         table.getDefinition().name(),
-        isReplaying ? null : table.getRowCount(),
-        isReplaying ? null : table.getRejectedFiles().stream().mapToLong(DataFile::rowCount).sum(),
+        table.getRowCount(),
+        table.getRejectedFiles().stream().mapToLong(DataFile::rowCount).sum(),
         fileCount,
         lagRecords != null && lagRecords > 0 ? freshness.findFreshnessMillis(table) : lagRecords,
         lagRecords,
@@ -243,7 +240,7 @@ public final class StatusEndpoint {
             ? endOffsets.getMax() / endOffsets.getAverage()
             : null,
         canListFiles ? findHottestBucketShare(table) : null,
-        problems.findProblem(table, isReplaying, partitions, commits).orElse(null));
+        problems.findProblem(table, partitions, commits).orElse(null));
   }
 
   /**

@@ -127,7 +127,11 @@ public final class PlanBuilder {
             new PlanNode.TableScan(scan.tableId(), selectElements(scan.columns(), indexes)),
             selectElements(scan.outputs(), indexes));
       }
-      case Relation.Source source -> buildSource(source, Predicates.TRUE, neededIds);
+      case Relation.Source source -> {
+        List<Integer> indexes = findNeededIndexes(source.outputs(), neededIds);
+        inputs.add(new QueryPlan.Rows(() -> source.opener().apply(indexes)));
+        yield createInput(inputs.size() - 1, selectElements(source.outputs(), indexes));
+      }
       case Relation.Shared shared -> {
         if (!inputIdBySharedId.containsKey(shared.id())) {
           inputs.add(
@@ -138,11 +142,8 @@ public final class PlanBuilder {
         yield createInput(inputIdBySharedId.getOrDefault(shared.id(), -1), shared.outputs());
       }
       case Relation.Filter filter -> {
-        BitSet inputIds = addColumns(neededIds, List.of(filter.predicate()));
         Fragment input =
-            filter.input() instanceof Relation.Source source
-                ? buildSource(source, filter.predicate(), inputIds)
-                : buildFragment(filter.input(), inputIds);
+            buildFragment(filter.input(), addColumns(neededIds, List.of(filter.predicate())));
         // Pushdown may have put a cast of a time column into a comparison.
         Expression predicate =
             Predicates.createAnd(
@@ -195,18 +196,6 @@ public final class PlanBuilder {
       case Relation.Window window -> buildWindow(window, neededIds);
       case Relation.Join join -> buildJoin(join, neededIds);
     };
-  }
-
-  /** {@code predicate} is that of the filter directly above {@code source}. */
-  private Fragment buildSource(Relation.Source source, Expression predicate, BitSet neededIds) {
-    List<Integer> indexes = findNeededIndexes(source.outputs(), neededIds);
-    inputs.add(
-        new QueryPlan.Rows(
-            () -> {
-              source.validator().accept(indexes, predicate);
-              return source.opener().apply(indexes);
-            }));
-    return createInput(inputs.size() - 1, selectElements(source.outputs(), indexes));
   }
 
   private Fragment buildDefinitions(

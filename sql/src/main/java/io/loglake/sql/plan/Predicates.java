@@ -141,7 +141,7 @@ public final class Predicates {
     return createAnd(conjuncts);
   }
 
-  public static boolean isNeverTrue(Expression predicate) {
+  static boolean isNeverTrue(Expression predicate) {
     return predicate instanceof Literal && !predicate.equals(TRUE);
   }
 
