@@ -1,8 +1,5 @@
 package io.loglake.ingest.fetch;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,9 +25,6 @@ final class HeaderConfirmation {
 
   /** The checksum of each replica's last batch before the offset, which may not have been read. */
   private final Map<Integer, Long> earlierChecksumsByNodeId = new HashMap<>();
-
-  /** The checksums of all batches in each replica's responses to probes for its earlier batches. */
-  private final SetMultimap<Integer, Long> probedChecksumsByNodeId = HashMultimap.create();
 
   private int laggingResponseCount;
   private boolean awaitsLaggingReplica;
@@ -72,39 +66,6 @@ final class HeaderConfirmation {
 
   boolean hasSeveralResponses() {
     return headersByNodeId.size() > 1;
-  }
-
-  /**
-   * Makes each transactional batch invisible that log compaction has removed from another replica:
-   * it was aborted or superseded. A replica that was down until its marker was removed too keeps it
-   * without a marker, and gives it the outcome of the producer's next transaction.
-   */
-  List<FetchResult.SourceBatch> hideRemovedTransactions(List<FetchResult.SourceBatch> batches) {
-    if (headersByNodeId.isEmpty()) {
-      return batches;
-    }
-    List<FetchResult.SourceBatch> checked = new ArrayList<>(batches);
-    headersByNodeId.forEach(
-        (nodeId, headers) -> {
-          Set<Long> baseOffsets =
-              headers.stream().map(Header::baseOffset).collect(Collectors.toSet());
-          // A batch with a corrupt base offset keeps its checksum.
-          Set<Long> checksums = new HashSet<>(probedChecksumsByNodeId.get(nodeId));
-          headers.forEach(header -> checksums.add(header.checksum()));
-          checked.replaceAll(
-              batch ->
-                  batch.header().isTransactional()
-                          && batch.header().lastOffset() < headers.getLast().baseOffset()
-                          && !baseOffsets.contains(batch.header().baseOffset())
-                          && !checksums.contains(batch.header().checksum())
-                      ? new FetchResult.SourceBatch(batch.header(), batch.bytes(), false)
-                      : batch);
-        });
-    return checked;
-  }
-
-  void recordProbedBatches(int nodeId, List<RecordBatch> batches) {
-    batches.forEach(batch -> probedChecksumsByNodeId.put(nodeId, batch.checksum()));
   }
 
   void recordEarlierBatch(int nodeId, RecordBatch batch) {
@@ -193,7 +154,6 @@ final class HeaderConfirmation {
   void clearResponses() {
     headersByNodeId.clear();
     earlierChecksumsByNodeId.clear();
-    probedChecksumsByNodeId.clear();
     laggingResponseCount = 0;
   }
 

@@ -75,7 +75,6 @@ final class ReplicaProber {
           && headers.getFirst().nextOffset() == cursor.offset) {
         cursor.confirmation.addPredecessor(headers.getFirst().checksum());
       }
-      cursor.confirmation.recordProbedBatches(node.id(), headers);
       headers.stream()
           .takeWhile(header -> header.nextOffset() <= cursor.offset)
           .reduce((last, next) -> next.nextOffset() > last.nextOffset() ? next : last)
@@ -157,7 +156,7 @@ final class ReplicaProber {
           UnexpectedHeaders.confirmByProbes(
               cursor, node, batches, leaderEpoch, endOffset, allowsGaps);
     }
-    return allowsGaps ? cursor.confirmation.hideRemovedTransactions(batches) : batches;
+    return batches;
   }
 
   private static void acceptLastBatch(Cursor cursor, Node node, HeaderProbe.LastBatch probe) {

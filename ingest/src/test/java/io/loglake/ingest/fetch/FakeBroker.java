@@ -40,6 +40,7 @@ final class FakeBroker implements AutoCloseable {
 
   volatile List<RecordBatch> log = List.of();
   volatile long logStartOffset;
+  volatile int maxBatchCount = MAX_RESPONSE_BATCH_COUNT;
   volatile int leaderId;
   volatile int leaderEpoch;
   volatile short maxFetchVersion = ApiKeys.FETCH.latestVersion();
@@ -179,7 +180,7 @@ final class FakeBroker implements AutoCloseable {
       ByteBuffer bytes = ByteBuffer.allocate(log.stream().mapToInt(RecordBatch::sizeInBytes).sum());
       log.stream()
           .dropWhile(batch -> batch.lastOffset() < offset)
-          .limit(omitsRecords ? 0 : MAX_RESPONSE_BATCH_COUNT)
+          .limit(omitsRecords ? 0 : maxBatchCount)
           .forEach(batch -> batch.writeTo(bytes));
       data.setLogStartOffset(logStartOffset)
           .setHighWatermark(endOffset)
