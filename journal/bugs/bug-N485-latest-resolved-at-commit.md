@@ -6,7 +6,7 @@
 
 **Cause.** All work on topics ran at the commit.
 
-**Fix.** The statement lists the end offsets, and the commit treats them as stated offsets. If the topic was created or replaced in between, the table starts at its earliest offset.
+**Fix.** The statement lists the end offsets, and the commit treats them as stated offsets. If the topic was created or replaced in between, the table starts at offset 0 (N542).
 
 **Test.** `SourceTopicTest.startsAtTheEndThatTheStatementSawBeforeItsCommit`, `refusesTheCommitIfRecordsAfterTheStatementWereDeleted`.
 

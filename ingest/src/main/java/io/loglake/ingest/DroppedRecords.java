@@ -98,6 +98,10 @@ public record DroppedRecords(
     return new VersionedProperty<>(catalog, getKey(table), DroppedRecords.class);
   }
 
+  static boolean hasProperty(DefinitionBatch batch, TableDefinition table) {
+    return batch.findProperty(getKey(table)).isPresent();
+  }
+
   /** The copy is in {@code batch}, because {@code table} keeps its name if the batch fails. */
   static void copyToNewName(
       Catalog catalog, TableDefinition table, TableDefinition renamed, DefinitionBatch batch) {

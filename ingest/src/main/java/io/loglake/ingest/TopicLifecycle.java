@@ -107,7 +107,9 @@ public final class TopicLifecycle {
     }
     topics.completeCreation(topic);
     TopicStart start =
-        statementEnd == null ? options.start() : statementEnd.toStart(topic.topicId());
+        statementEnd == null
+            ? options.start()
+            : statementEnd.toStart(topic.topicId(), topic.partitionCount());
     if (!(options.start() instanceof TopicStart.Latest) && topics.isOwnedTopic(topic)) {
       new TrimLock(catalog, topic.name()).addTableCreation(batch);
     }
@@ -161,13 +163,42 @@ public final class TopicLifecycle {
     }
     TableDefinition renamed = TableDefinitions.renameTable(table, newName);
     if (options.start() == null
-        && Stream.of(table, renamed)
-            .anyMatch(
-                named -> DroppedRecords.openProperty(catalog, named).read().value() != null)) {
+        && (Stream.of(table, renamed)
+                .anyMatch(
+                    named -> DroppedRecords.openProperty(catalog, named).read().value() != null)
+            || hasPendingDroppedRecords(table, renamed, batch))) {
       requireStartPositions(table);
     }
     InitialOffsets.moveToNewName(table, renamed, batch);
     batch.setProperty(getRenameKey(table), newName);
+  }
+
+  /**
+   * Returns whether a DROP TABLE of {@code batch}, before or after the rename, stores {@link
+   * DroppedRecords} under the name of {@code table} or {@code renamed}.
+   */
+  private boolean hasPendingDroppedRecords(
+      TableDefinition table, TableDefinition renamed, DefinitionBatch batch) {
+    // A drop writes the property of its committed name outside the batch, so a batch that read
+    // that property would conflict at every attempt.
+    if (batch.findTable(table.tableId()).isEmpty()) {
+      return false;
+    }
+    String topicName = SourceTopics.getTopicName(table);
+    boolean dropsCommittedName;
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      dropsCommittedName =
+          snapshot.getTables().stream()
+              .map(TableSnapshot::getDefinition)
+              .anyMatch(
+                  other ->
+                      (other.name().equals(table.name()) || other.name().equals(renamed.name()))
+                          && SourceTopics.getTopicName(other).equals(topicName)
+                          && batch.findTable(other.tableId()).isEmpty());
+    }
+    return dropsCommittedName
+        ? topics.findConfirmedTopic(topicName).filter(topics::isOwnedTopic).isPresent()
+        : Stream.of(table, renamed).anyMatch(named -> DroppedRecords.hasProperty(batch, named));
   }
 
   private void requireStartPositions(TableDefinition table) {

@@ -98,6 +98,25 @@ class SourceTopicTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  void refusesToRenameANewTableToANameOfADroppedTable(boolean dropsFirst) throws SQLException {
+    String name = "swapped_" + dropsFirst;
+    cluster.execute("CREATE TABLE " + name + " (id BIGINT) WITH (kafka_partitions = '1')");
+    cluster.produce(name, List.of("{\"id\":1}"));
+    String swap =
+        "CREATE TABLE %1$s_new (id BIGINT) WITH (kafka_topic = '%1$s'%2$s);"
+            + "ALTER TABLE %1$s RENAME TO %1$s_old;"
+            + (dropsFirst
+                ? "DROP TABLE %1$s_old; ALTER TABLE %1$s_new RENAME TO %1$s_old"
+                : "ALTER TABLE %1$s_new RENAME TO %1$s; DROP TABLE %1$s_old");
+
+    assertRefused(swap.formatted(name, ""), "needs the option kafka_start");
+
+    cluster.execute(swap.formatted(name, ", kafka_start = 'earliest'"));
+    assertFinalIds(dropsFirst ? name + "_old" : name, "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
   void startsAtTheEndThatTheStatementSawBeforeItsCommit(boolean hasTopic) throws SQLException {
     String name = "uncommitted_" + hasTopic;
     if (hasTopic) {
@@ -119,15 +138,22 @@ class SourceTopicTest {
     assertFinalIds(name, "2", "3");
   }
 
-  @Test
-  void refusesTheCommitIfRecordsAfterTheStatementWereDeleted() throws SQLException {
-    createTopic("overtaken", Map.of());
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesTheCommitIfRecordsAfterTheStatementWereDeleted(boolean hasTopic) throws SQLException {
+    String name = "overtaken_" + hasTopic;
+    if (hasTopic) {
+      createTopic(name, Map.of());
+    }
     try (Connection connection = cluster.connect();
         Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
-      statement.execute("CREATE TABLE overtaken (id BIGINT) WITH (kafka_start = 'latest')");
-      cluster.produce("overtaken", List.of("{\"id\":1}"));
-      deleteRecords("overtaken", 1);
+      statement.execute("CREATE TABLE " + name + " (id BIGINT) WITH (kafka_start = 'latest')");
+      if (!hasTopic) {
+        createTopic(name, Map.of());
+      }
+      cluster.produce(name, List.of("{\"id\":1}"));
+      deleteRecords(name, 1);
 
       assertThatThrownBy(connection::commit).hasMessageContaining("offset=0, earliestOffset=1");
     }

@@ -1,0 +1,12 @@
+# N550: a table that replaced another in one transaction skipped its records
+
+**Found by.** A developer, while fixing [N540](bug-N540-rename-to-a-name-dropped-in-the-transaction.md).
+
+**How it showed.** With no writer up, `ALTER TABLE c RENAME TO b; ALTER TABLE fresh RENAME TO c; DROP TABLE b` committed. `fresh`, on the topic of `c`, then had 1 of 4 records.
+
+**Cause and fix.** As in N540: the drop stores `DroppedRecords` under `c` after the rename has looked for them.
+
+**Test.** `SourceTopicTest.refusesToRenameANewTableToANameOfADroppedTable` has this order, but passed without the fix: if `c` has positions, the first attempt to commit probably conflicts,
+and the second sees the property. The case without a writer was run on the real programs, where it failed before the fix and passes after it.
+
+**Cost.** As in N540.
