@@ -25,3 +25,5 @@ stream a scan that has one whose rows are cached. A scan without output starts a
 A query has three attempts, so it can still fail once if each finds new unreachable files in other shards. `UnreachableFilesTest` has both cases; neither was run on a real cluster.
 
 **Not changed.** The rows of the set in the fourth cause are still loaded again from the outputs.
+
+**Retest** (independent model tester, memory). With a third of the files unreachable, 21 answers were right and 27 statements got `58030`. The cache was partly cold, so this does not confirm the fix.

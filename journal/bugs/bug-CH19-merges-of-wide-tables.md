@@ -23,3 +23,5 @@ which later merges join.
 a task times out after 15 minutes, a missing file fails its read, and a job compares row counts and checksums before it commits. With a shorter setting, such a merge fails and keeps its inputs.
 
 **Retest** (independent model tester, memory). Merges of 1,500 sparse columns and a split of 45 days finished.
+
+**Retest** (independent model tester, memory). Idle cursors over wide rows get `53000` from the seventh to ninth on, and query memory returned to 0.

@@ -16,3 +16,5 @@ Kafka removes the old replica once the new one is in sync. Controllers stay wher
 
 **A wrong guess.** A pending move has four replicas, so a dead target and an absent last leader seemed to prevent an election after a crash of all replicas. With separate processes, one of the other two
 was elected: the last writable in-sync set decides when no count of logs does. Test: `LeaderElectionTest.electsAnInSyncReplicaWithoutTheLastLeaderAndTheTargetOfAMove`.
+
+**Retest** (independent model tester, Kafka). Power failures, a crash and a rollback during moves lost and repeated no record. It found the regression N510 and the lead for N536.

@@ -18,3 +18,5 @@
   - Cost: one more catalog command for a commit with new names, up to 1,000 names. The first version recorded them only in a catalog without tables, which missed a drop beside a scratch table.
 
 **Retest** (independent model tester, restore and upgrade). Right under writes with paused or killed writers, Kafka down, a reboot, open transactions and on S3. It found N344 and N345, and that a blank blob disk can hide the backup.
+
+**Retest** (independent model tester, restore). On S3 with new nodes, no drop was undone with savepoints, failed blocks, idempotent migrations or a drop during the restore.

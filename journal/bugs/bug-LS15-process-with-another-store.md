@@ -20,3 +20,5 @@ Waiting for a newer claim would not exclude a mirror. Two buckets that replicate
 **Cost.** A process with another endpoint needs write access; [N516](bug-N516-full-bucket-blocks-a-start.md) covers a full bucket. A crash during the check leaves a probe of one byte. Three RPC methods, and a file in the data directory of a catalog member. A start waits up to 3 s if most members do not answer. If two members with different stores see only each other, either or both may refuse to start.
 
 **Retest** (independent model tester, restore and upgrade). A new endpoint for the same bucket worked after a restore. A wrong bucket was not tried.
+
+**Retest** (independent model tester, restore). A mirrored second MinIO is refused. It found the regression N516.

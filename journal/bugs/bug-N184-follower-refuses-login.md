@@ -28,3 +28,5 @@ and keeps its rows, as it does when a refusal ends the client. An administrative
 Tests: `BatchFetcherTest.continuesToFetchWhileAnotherPartitionsLeaderRefusesTheLogin`, `SourceTopicsTest.findsATopicAlthoughTheFirstBrokerRefusesTheLogin`.
 Cost: a statement with a wrong Kafka password fails after 3 s instead of at once.
 With three brokers, of which one refused the login for 100 s, the partitions of the others were at most 11 s stale; before, one had no commit in that time.
+
+**Retest** (independent model tester, ingest). During a refusal of 60 s, healthy partitions were at most 10 s stale, and 86,310 rows arrived once. It found N508.

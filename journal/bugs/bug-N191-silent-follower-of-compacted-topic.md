@@ -19,3 +19,5 @@ incomplete after 70 s.
 **Remainder.** If the only follower was silent, each response waited for the timeout. A follower whose connection attempt has failed is now skipped while the next attempts run in the
 background. One that was not tried for 5 s is awaited again, because a single corrupt header, long after an outage, would otherwise be accepted unconfirmed.
 Test: `BatchFetcherTest.fetchesLaterGapsWithoutWaitingForTheOnlyFollowerAgain`. Cost: until a returning follower has connected, headers are checked as for a single replica.
+
+**Retest** (independent model tester, ingest). With the only follower paused, 30,002 rows arrived in 5 s.

@@ -16,3 +16,5 @@ none runs in the case that matters most.
 
 **Cost.** The field is null while an unsaved record may be older than the node's first sample, as after its restart or for a new table's backlog. A node
 that was asked in the last 15 minutes samples every 2 s for each 5,000 partitions. Any other multiplies that by twice the number of query nodes, so its first answer is coarser.
+
+**Retest** (independent model tester, ingest). `freshness_ms` was null or at least the measured age. Skewed clocks were not tried.

@@ -24,3 +24,5 @@ Writers and `system.ingest_partitions` still believe one broker. They store noth
 
 **Cost.** One more request for each new topic and each restored table. A replay ends only while Kafka has a controller. Without the Create
 permission, the controller's refusal shows only that it is reachable: a replay then relies on all brokers that answer, and `CREATE TABLE` fails as before.
+
+**Retest** (independent model tester, ingest). With only the documented ACLs, replays of kept, deleted and replaced topics ended in 4 s. The original stale broker was not tried again.

@@ -13,3 +13,5 @@ value had the same mistake, and ends there too.
 **Test.** `PartitionImportTest.loadsNoLineTwiceIfOnlyANewLineDependsOnTheDirectory`, `loadsAGrownFileWhoseImportedPrefixDependsOnTheDirectory`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, ingest). Seven sequences of grown and shorter files lost and repeated nothing.

@@ -20,3 +20,5 @@ Tests: `CheckpointRepairTest.repairsAChangedDigitOfAnEpochCheckpoint`, and `Lead
 Cost: one more fsync after a trim or a leader change, at most every 2 s. A start reads the headers of the metadata log's last segment once more.
 
 Limit: the metadata log has no copy, nor has an entry of the last 2 s before a crash. A change there that affects a single batch looks the same as a flip in that batch's header, and the checkpoint wins.
+
+**Retest** (independent model tester, Kafka). With a digit changed in each epoch checkpoint, the node was in sync after 13 s.

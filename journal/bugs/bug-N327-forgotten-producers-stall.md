@@ -13,3 +13,5 @@ A limit without eviction would pass the producers in turns, but protects nothing
 **Cost.** Heap for each waiting pair, about 200 bytes by estimate.
 
 **Test.** `UnknownProducersTest`. On three nodes, a topic of 600 partitions was created again under 200 Java and 4 librdkafka producers. All 122,400 records were acknowledged within 80 s on an overloaded machine, and each was stored once.
+
+**Retest** (independent model tester, Kafka). 30,000 forgotten pairs of Java producer and partition were acknowledged in 11 s, each stored once.

@@ -13,3 +13,5 @@
 - **Cause:** A request went either to the active query or, without one, to the next statement. A commit past its last check, or a cursor that had just been declared, took it and reported nothing.
 - **Fix:** A request cancels the active query and also stays pending, until a statement fails or the next request begins.
 - **Test:** `CancelRequestTest`, `StatementLifecycleTest.cancelsTheNextStatementIfAnOpenResultReceivedTheRequest`. `CommitOutcomeTest` now begins a request before each statement, as the server does.
+
+**Retest** (independent model tester, sessions). 1,551 random cancels in eight request forms: every reply matched the stored state, and none reached the next request.

@@ -8,3 +8,5 @@
 - **Cost:** After a reboot of most catalog members and of the blob nodes, the catalog starts only with all of up to six blob nodes. [N515](bug-N515-power-loss-with-a-down-blob-node.md) has the way out.
 - **Why no cheaper rule is safe:** Copy the disks of the catalog and of blob node 1 when blob node 3 stops. After the rollback, these three hold the same bytes as after a power failure at the time of the copy. Only node 2 tells the two apart.
 - **Option rejected:** The strict listing for every ownership check. A catalog in service is known to be current, and backups would wait for each rebooted blob node.
+
+**Retest** (independent model tester, restore). The rolled-back machine refuses statements, and the restore keeps all rows. It found the outages N515, N517 and N518.

@@ -6,3 +6,5 @@
 - **Fix:** Bind plans the query, which fixes its snapshot and the transaction's own changes, and suspends the timeout. The first Execute resumes it and starts the workers. The time of planning still counts, so a `TIME LIMIT` cannot be used twice. A plan of only system tables opens at Bind, because that is when it selects its snapshot.
 - **Test:** `PortalTest.startsTheStatementTimeoutOfAPortalAtItsFirstExecute`, `StatementLifecycleTest.timesOutADeferredQueryAfterItsFirstRead`.
 - **Cost:** A refusal for overload arrives at Execute instead of Bind. A cursor from `DECLARE` still runs from its declaration, as the manual says.
+
+**Retest** (independent model tester, sessions). 22 query shapes that were bound past the timeout answered, with own changes, savepoints and drops. It found N501 and the lead for N495.

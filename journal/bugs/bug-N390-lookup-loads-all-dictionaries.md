@@ -24,3 +24,5 @@ Each load measures its pages first.
 **Test.** `LookupHeapTest`. On a node of 4 GiB, with 50 days of 40 text columns in 100 files of 1.1 GB, eight concurrent lookups ended the earlier
 build, and so did eight aggregates of one key. Now they answer, and so do 40 lookups at once, in up to 58 s on a busy machine.
 The first data set did not show the bug, because its writer had given up the dictionaries.
+
+**Retest** (independent model tester, memory). 1,943 random statements matched DuckDB. Eight cold lookups over 250 long text columns end the earlier build; this one stays up, but they passed the tester's timeout of 25 s.

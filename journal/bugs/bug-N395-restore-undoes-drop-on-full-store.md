@@ -16,3 +16,5 @@ which [was E11](../design/explicit-restore.md).
 **Test.** `CatalogOwnershipTest.restoreKeepsADropThatWasAcknowledgedOnAFullStore`, and `SkippedDefinitionTest` for transactions.
 
 **Cost.** A script that frees a full store must accept `58030` with "The change is in effect". So must a restore whose claim fits but whose first backup does not.
+
+**Retest** (independent model tester, restore). On a full MinIO, `DROP TABLE` gives `58030` with "The change is in effect".

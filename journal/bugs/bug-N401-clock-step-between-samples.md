@@ -18,3 +18,5 @@ monotonic clock stops while a machine is suspended, and a late commit time only 
 **Test.** `PeerClocksTest.clusterClockIgnoresABackwardStepBetweenSamplesAndWhileNoPeerAnswers`, `clusterClockIgnoresTheCorrectionOfAFastLocalClock`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, sources). The original case passes. No new case was tried.

@@ -11,3 +11,5 @@
 **Test.** `MetadataRepairTest.startsWithMalformedStateFilesAndAnInterruptedWrite`, `startsWithChangedIdsInStateFiles`.
 
 **Cost.** After `meta.properties`, and after `quorum-state` on one of three controllers, which could otherwise vote twice, the node waits until others lead its partitions. A changed but well-formed `quorum-state` is not detected, nor are changed ids before this version has started once.
+
+**Retest** (independent model tester, Kafka disks). Malformed `quorum-state` and `meta.properties` on one node were repaired. A changed but well-formed leader id ended the process once.

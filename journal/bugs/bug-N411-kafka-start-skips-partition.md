@@ -13,3 +13,5 @@ timestamp too while that record is not replicated. Brokers before Kafka 3.0 lack
 **Test.** `TableStartTest.startsInALaterSegmentIfTheFirstRecordOfThatTimeWasDeleted`.
 
 **Cost.** One more request for a time after the last record, and up to 41 if its answer is inconclusive. If the search does not end within its minute, `CREATE TABLE` is refused.
+
+**Retest** (independent model tester, sources). 35 tables with a start time on busy topics with three replicas were exact.

@@ -13,3 +13,5 @@ decide: an unclean leader's earlier epoch can extend beyond the position too.
 **Test.** `CompactedReplicaTest.continuesIfLogCompactionRemovedTheLastEpoch`.
 
 **Cost.** One more fetch. A position without the fingerprint of a batch still stops.
+
+**Retest** (independent model tester, sources). The original case passes. No new case was tried.

@@ -12,3 +12,5 @@ controller, but that has no answer without the Create permission, and another cl
 **Test.** `TableStartTest.startsAtTheLatestOffsetIfAStaleBrokerLacksTheTopic(false)`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, sources). None of 72 tables was wrong beside a stale broker.

@@ -11,3 +11,5 @@
 **Test.** `MetadataLogScanTest`, `MetadataLogTransferTest.keepsTheLocalLogIfThePeersSnapshotIsCorrupt`, `omitsACorruptSnapshotThatThePeersSegmentsCover`, `MetadataRepairTest.repairsAMetadataBatchThatANewBrokerNeeds`. The peer in `restartsIfTheLogChangesBetweenChunks` now has the snapshot without which Kafka cannot load its trimmed log.
 
 **Cost.** A verification waits while the longest metadata log has no intact copy. A running node does not validate its snapshots, so a broker that fetches a corrupt one through Raft repairs it only at its next start.
+
+**Retest** (independent model tester, Kafka disks). Corrupt batches and snapshots on two nodes lost nothing. It found the remainder N526, and N527.

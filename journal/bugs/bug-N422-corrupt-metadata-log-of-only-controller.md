@@ -11,3 +11,5 @@
 **Test.** `MetadataRepairTest.repairsAMetadataBatchAndADirectoryFromTheBrokers`, `refusesToStartWithoutAnIntactCopy`.
 
 **Cost.** Every start reads the metadata log. A single Kafka node whose log is corrupt after its last snapshot exits instead of losing topics. So does one whose file system, in a power failure, kept a later batch of a write and not an earlier one.
+
+**Retest** (independent model tester, Kafka disks). The original case passes, as do a single node's trimming of a corrupt prefix and `kafka.accept_data_loss`.

@@ -16,3 +16,5 @@ and is not in the stored one makes the file an error, because it may be a copy o
 One case of `recognizesATextFileThatAnEarlierVersionLoaded` required the skip, for an input that cannot be told from another partition. It now repeats a path without directories.
 
 **Cost.** A text file that an earlier version imported as `x.csv` is refused as `country=de/x.csv`. Its earlier path still works.
+
+**Retest** (independent model tester, sources). In 13 layouts that 53112ab3 imported, repeated commands duplicated nothing. A Parquet copy still loads twice if the old import ran inside `run=1/`.

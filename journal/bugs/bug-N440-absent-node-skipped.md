@@ -28,3 +28,5 @@ Without the fix, the three nodes started after that rollback, and librdkafka fai
 
 **Cost.** After a power failure, Kafka waits for a node that failed with the others, or within about 12 s before them, as 53112ab3 did. No safe rule can start there, because the present disks look the same as in the test of the loss.
 Any node that was paused or cut off for 8 s, not only a controller, rejoins up to 4 s later, and not during a catalog outage.
+
+**Retest** (independent model tester, Kafka). It found the regression N511. The original double rollback was not tried again.

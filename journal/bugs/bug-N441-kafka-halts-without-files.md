@@ -13,3 +13,5 @@ The restart waits until 32 files can be open at once, which tests both resources
 in turn for 30 s. No process ended, each node was in sync within 6 s afterwards, and each of 39,867 records was stored once.
 
 **Cost.** A disk that has failed for good no longer ends the process; the node stays unready and logs the cause. Before Kafka's first start, and after a fatal fault without an I/O error, the process still exits.
+
+**Retest** (independent model tester, Kafka). Under descriptor and inode limits no process ended, and the nodes were ready within 6 s.

@@ -18,3 +18,5 @@ The last three were found by reading. Two of them were the first guesses, and th
 
 **Test.** `WideRowBatchTest`, `DriverContextTest.reservesLargeBatchesWhileItWaitsForTheConsumer`, `StreamedColumnTest.accountsForItsWindowsUntilTheSegmentIsClosed` and `ScatteredRowsTest.readsManyColumnsInPartsThatFitASmallLimit`.
 The last has the data on which `reservesTheDecodedValuesOfAllColumns` expected `53200`. That test now uses text of the same size that compresses well, which is still read at once.
+
+**Retest** (independent model tester, memory). No node of 4 GiB exited under 15 query shapes with 8 to 32 clients over 40 to 120 text columns. Many statements timed out.

@@ -6,3 +6,5 @@
 - **Fix:** Each of 128 properties lists its last 32 used ids, and a token names the newest one at its issue. While that id is listed, the list is complete since the issue. A token also has a digest of its SQL, parameters and `snapshot_id`, which is checked first. A property of the earlier format is a list of one id.
 - **Test:** `WriteTokensTest.runsEachOfManyOutstandingTokensOnce`, `acceptsATokenForASlotOfTheEarlierFormat`, `QueryEndpointTest.refusesAWriteTokenOfAnotherStatement`.
 - **Cost:** Up to 150 KB in the catalog instead of 50 KB. Bounded state needs an expiry: an unused token gets `58030` after about 4,000 other tokens were used. After 1,000, the chance is about 1 in 10 billion.
+
+**Retest** (independent model tester, sessions). 400 tokens, each sent three times over two nodes, gave 400 rows, also across a kill of all nodes. A restore was not tried.

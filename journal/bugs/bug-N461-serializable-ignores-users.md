@@ -7,3 +7,5 @@
 - **Fix:** Accounts come from the snapshot in which the statement is bound. The commit of a `SERIALIZABLE` transaction compares those that it has read with the latest ones, in the fenced batch. Authorization still uses the latest account.
 - **Test:** `TransactionBindingTest.failsIfANameStandsForSomethingElse`, `readsUsersAndGrantsFromItsSnapshot`, `failsIfAGrantChangesTheTablesThatItsUserHasListed`.
 - **Cost:** After a listing, a change to any user is a conflict, even a new password.
+
+**Retest** (independent model tester, sessions). Reads of roles and privileges gave `40001` after a concurrent change. It found N502, and the regression N500.

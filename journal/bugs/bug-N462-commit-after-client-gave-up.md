@@ -7,3 +7,5 @@
 - **What a client can do:** It must make the attempts conflict. With `SERIALIZABLE` and `WHERE NOT EXISTS`, as in the manual, the paused attempt got `40001` and the table had one row, in 3 of 3 runs.
 - **Test:** `CommitOutcomeTest.commitsNothingAfterItsClientHasGivenUpUnnoticed` is expected to fail. `commitsNothingAfterAPausePastTheStatementTimeout` tests the bound.
 - **Cost:** None.
+
+**Retest** (independent model tester, sessions). With the manual's recipe, 240 concurrent attempts at 60 batches gave 60 rows, and 40 pauses around `COMMIT` gave 40.

@@ -12,3 +12,5 @@ counts like a column's own name. The row `page,user,/b` is still a row.
 **Test.** `CsvHeaderFinderTest.refusesALaterHeaderWithOnlyTheFirstNamesOfPaths`, `readsTheFirstNameOfAPathAsAValueAbovePlainText`.
 
 **Cost.** For a table with a `PATH`, each row's cells are matched as names twice. A line that names other columns and has no JSON below it is a row: nothing tells it from one.
+
+**Retest** (independent model tester, ingest). It found the remainder N505 and the regression N506.

@@ -11,3 +11,5 @@
 **Test.** `TableStartTest.startsAtNoAbortedRecord`.
 
 **Cost.** One more request. The search reads through an aborted transaction, within its minute.
+
+**Retest** (independent model tester, ingest). Nine start times over interleaved transactions matched a model.

@@ -12,3 +12,5 @@
 
 **Cost.** The offsets are listed twice. The commit fails if a trim or retention has deleted records that arrived after the statement. It still does not wait for a running trim:
 if that deletes them, the table stops and names them, and a refusal would not save them either.
+
+**Retest** (independent model tester, sources). It held with savepoints, renames and missing topics. It found the gap N542.

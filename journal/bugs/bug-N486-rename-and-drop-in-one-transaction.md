@@ -12,3 +12,5 @@ The copy has the committed name, under which the catalog keeps the final positio
 **Test.** `SourceTopicTest.keepsDroppedRowsDroppedIfOneTransactionRenamesAndDrops`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, sources). It found the regression N540.

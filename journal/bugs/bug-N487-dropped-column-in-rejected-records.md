@@ -12,3 +12,5 @@ The status endpoint builds one `problem` for all users, and omits the reason for
 **Test.** `SessionTest.readsRejectedRecords`.
 
 **Cost.** Only other users can see why that table rejects records.
+
+**Retest** (independent model tester, sources). No dropped value leaked through SQL.

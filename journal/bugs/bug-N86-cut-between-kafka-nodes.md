@@ -32,3 +32,5 @@ Nor does one stop if the cuts have no common endpoint. With three nodes, removin
 
 **Retest** (independent model tester, history check). In checked histories with 330 s one-way cuts of the controller and the catalog leader, link
 cuts, rolling restarts and starved nodes, each cut stopped one Kafka node, nothing else stopped any, and freshness stayed within 105 s.
+
+**Retest** (independent model tester, Kafka). With one link cut and an unrelated node dead, one endpoint stopped and ingest continued.

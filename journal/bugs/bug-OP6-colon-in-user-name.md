@@ -8,3 +8,5 @@
 - **Cost:** One user lookup and one key derivation for each colon that is tried, at most 64.
 
 **Retest** (independent model tester, sources, console and access). The case passed on a cluster.
+
+**Retest** (independent model tester, sessions). Eight transactions of 50 tables committed. It found the remainder N503.

@@ -14,3 +14,5 @@ the browser.
 **Cost.** Users who share a browser profile lose their history when one of them signs out.
 
 **Retest** (independent model tester, sources, console and access). Sign out cleared every history.
+
+**Retest** (independent model tester, sessions). Ten command lines printed no word of a password.
