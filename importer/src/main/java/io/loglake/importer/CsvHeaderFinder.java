@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,8 +46,13 @@ final class CsvHeaderFinder {
   private final Consumer<String> warningConsumer;
   private final boolean hasPathColumns;
 
-  /** The lines on which the last value of a cell index was the first name of a PATH. */
-  private final Map<Integer, Long> pathNameLineNumbersByIndex = new HashMap<>();
+  /** The last possible header that has the first name of a column's PATH at a cell index. */
+  private final Map<PathCell, Long> possibleHeaderLineNumbers = new HashMap<>();
+
+  /** The keys of {@link #possibleHeaderLineNumbers} with no value below their line yet. */
+  private final Set<PathCell> cellsWithoutValue = new HashSet<>();
+
+  private record PathCell(Column column, int index) {}
 
   CsvHeaderFinder(
       InputFile file,
@@ -231,21 +237,26 @@ final class CsvHeaderFinder {
   }
 
   /**
-   * Must be called for each row. Throws if the row may be a header with the first names of PATHs:
-   * it names all columns of {@code current}, or the next value below such a name is JSON.
+   * Must be called for each row. Throws if a row may be a header with the first names of PATHs: it
+   * names all columns of {@code current}, or it has no number or time, and JSON below such a name
+   * fits the PATH. {@code values} are the {@code cells} with null for NULL.
    */
-  void requireNoPathHeader(CsvHeader current, List<String> cells, long lineNumber) {
+  void requireNoPathHeader(
+      CsvHeader current, List<String> cells, List<@Nullable String> values, long lineNumber) {
     if (!hasPathColumns || current.lineNumber() == 0) {
       return;
     }
-    for (int index = 0; index < cells.size(); index++) {
-      if (!cells.get(index).isBlank()
-          && pathNameLineNumbersByIndex.remove(index) instanceof Long nameLineNumber
-          && nameLineNumber > current.lineNumber()
-          && JsonText.isObjectOrArray(cells.get(index))) {
-        throw createAmbiguityError(nameLineNumber);
-      }
-    }
+    possibleHeaderLineNumbers.values().removeIf(number -> number < current.lineNumber());
+    possibleHeaderLineNumbers.forEach(
+        (cell, headerLineNumber) -> {
+          if (cell.index() < values.size()
+              && values.get(cell.index()) instanceof String value
+              && !value.isBlank()
+              && !value.strip().equals("null")
+              && fitsPath(cell.column(), value, cellsWithoutValue.remove(cell))) {
+            throw createAmbiguityError(headerLineNumber);
+          }
+        });
     CsvHeader next = CsvHeader.matchNames(lineNumber, current.separator(), cells, matcher);
     if (next.pathIndexes().isEmpty()) {
       return;
@@ -258,7 +269,33 @@ final class CsvHeaderFinder {
                     next.columns().contains(column) || next.pathIndexes().containsKey(column))) {
       throw createAmbiguityError(lineNumber);
     }
-    next.pathIndexes().values().forEach(index -> pathNameLineNumbersByIndex.put(index, lineNumber));
+    if (cells.stream()
+        .noneMatch(
+            cell -> NUMBER_OR_TIME.matcher(cell).matches() && !current.names().contains(cell))) {
+      next.pathIndexes()
+          .forEach(
+              (column, index) -> {
+                PathCell cell = new PathCell(column, index);
+                possibleHeaderLineNumbers.put(cell, lineNumber);
+                cellsWithoutValue.add(cell);
+              });
+    }
+  }
+
+  /**
+   * Returns whether {@code value} is JSON with the nested field of {@code column}'s PATH. The first
+   * value below a name need only be the kind of container that has such a field.
+   */
+  private boolean fitsPath(Column column, String value, boolean isFirstValue) {
+    boolean isObject = value.stripLeading().startsWith("{");
+    if (!(isObject || value.stripLeading().startsWith("[")) || !JsonText.isObjectOrArray(value)) {
+      return false;
+    }
+    List<FieldPath.Step> steps =
+        FieldPath.parse(Objects.requireNonNull(column.path())).getNestedSteps();
+    return (isFirstValue
+            && (steps.isEmpty() || isObject == steps.getFirst() instanceof FieldPath.Key))
+        || encoder.hasNestedField(column, value);
   }
 
   private boolean isWholePath(String name) {

@@ -135,7 +135,7 @@ final class CsvReader {
           header = next;
           previousCellCount = 0;
         } else {
-          headerFinder.requireNoPathHeader(header, cells, lineNumber);
+          headerFinder.requireNoPathHeader(header, cells, values, lineNumber);
           validateRow(header, cells, previousCellCount, lineNumber);
           previousCellCount = cells.size();
           concatenationChecker.addRow(cells, lineNumber);

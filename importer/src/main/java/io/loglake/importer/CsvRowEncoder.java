@@ -135,6 +135,14 @@ final class CsvRowEncoder {
     return result.isValid();
   }
 
+  /**
+   * Returns whether the JSON {@code cell} has a value at the nested field of {@code column}'s PATH.
+   */
+  boolean hasNestedField(Column column, String cell) {
+    return pathReaders.get(column) instanceof Supplier<PathCellReader> reader
+        && reader.get().readCell(cell).text() != null;
+  }
+
   /** Returns whether {@code cell} starts like an object, is not JSON, and no column stores it. */
   private boolean isUnreadInvalidObject(CsvHeader header, int index, @Nullable String cell) {
     return cell != null

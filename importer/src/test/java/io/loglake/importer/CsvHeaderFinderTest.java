@@ -247,6 +247,9 @@ class CsvHeaderFinderTest {
         "country,zip/FR,1/geo,note/,x",
         "city,country/Lyon,FR/geo,note/,x/{},y",
         "city/Lyon/town/{}",
+        "city,country/Lyon,FR/geo,note/null,x/{},y",
+        "city,country/Lyon,FR/geo,2fa/{},y",
+        "city,country/Lyon,FR/geo,note/unknown,x/[],y/{\"code\":1},z",
         "city,country/Lyon,FR/street,unit/Main,1"
       })
   void refusesALaterHeaderWithOnlyTheFirstNamesOfPaths(String text) {
@@ -262,6 +265,20 @@ class CsvHeaderFinderTest {
 
     assertThat(readCities("city,country/town,FR/Osaka,geo/{},JP"))
         .containsExactly("town FR", "Osaka geo", "{} JP");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "city,country/7,geo/8,{\"code\":1}/9,FR",
+        "city,country,id,note/Lyon,geo,2027-01-09T10:00:01Z,x/Nice,{},2027-01-09T10:00:02Z,y/Pau,FR,,z",
+        "city,country/Lyon,geo/Nice,[]/Pau,{\"other\":1}",
+        "city,country/Lyon,geo/Nice,FR/city,country/Pau,{\"code\":1}"
+      })
+  void readsTheFirstNameOfAPathAsAValueAboveUnrelatedJson(String text) throws IOException {
+    table = PATH_TABLE;
+
+    assertThat(readCities(text)).hasSize(3).first().asString().endsWith(" geo");
   }
 
   private List<String> readCities(String text) throws IOException {

@@ -192,7 +192,7 @@ public final class IngestAdmin {
     try {
       return topics.findTopic(SourceTopics.getTopicName(table), OFFSET_TIMEOUT);
     } catch (LogLakeException exception) {
-      if (exception.getErrorCode() == ErrorCode.UNAVAILABLE) {
+      if (exception.getErrorCode() == ErrorCode.UNAVAILABLE || LoginRefusals.isRefusal(exception)) {
         kafkaOutage.set(exception);
       }
       throw exception;

@@ -37,7 +37,6 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
@@ -51,6 +50,7 @@ import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +79,6 @@ public final class SourceTopics implements AutoCloseable {
   private static final Duration VISIBILITY_DELAY = Duration.ofMillis(20);
   private static final Duration PLACEMENT_RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration AUTHENTICATION_RETRY_DELAY = Duration.ofSeconds(5);
-  private static final Duration REFUSED_CALL_RETRY_DELAY = Duration.ofSeconds(1);
-  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
   private static final int CALL_TIMEOUT_MILLIS = 15_000;
   private static final int ATTEMPT_TIMEOUT_MILLIS = 3_000;
 
@@ -219,7 +217,7 @@ public final class SourceTopics implements AutoCloseable {
       existing.ifPresent(this::completeCreation);
       isCreated = existing.filter(this::isOwnedTopic).isPresent();
     }
-    waitForPartitions(name, 1).ifPresent(this::waitForLeaders);
+    waitForPartitions(name, 1).ifPresent(getOffsets()::waitForLeaders);
     return isCreated;
   }
 
@@ -266,14 +264,7 @@ public final class SourceTopics implements AutoCloseable {
    */
   private boolean isReportedByController(String name) {
     try {
-      retryAfterTimeouts(
-          CALL_TIMEOUT_MILLIS,
-          timeoutMillis ->
-              getAdmin()
-                  .createTopics(
-                      List.of(new NewTopic(name, 1, (short) 1)),
-                      new CreateTopicsOptions().validateOnly(true).timeoutMs(timeoutMillis))
-                  .all());
+      validateCreation(name, 1);
       return false;
     } catch (LogLakeException exception) {
       if (exception.getErrorCode() != ErrorCode.INVALID_CONFIGURATION
@@ -282,6 +273,17 @@ public final class SourceTopics implements AutoCloseable {
       }
       return exception.getCause() instanceof TopicExistsException;
     }
+  }
+
+  private void validateCreation(String name, int replicaCount) {
+    retryAfterTimeouts(
+        CALL_TIMEOUT_MILLIS,
+        timeoutMillis ->
+            getAdmin()
+                .createTopics(
+                    List.of(new NewTopic(name, 1, (short) replicaCount)),
+                    new CreateTopicsOptions().validateOnly(true).timeoutMs(timeoutMillis))
+                .all());
   }
 
   /**
@@ -361,7 +363,7 @@ public final class SourceTopics implements AutoCloseable {
         throw exception;
       }
     }
-    waitForPartitions(topic.name(), partitionCount).ifPresent(this::waitForLeaders);
+    waitForPartitions(topic.name(), partitionCount).ifPresent(getOffsets()::waitForLeaders);
   }
 
   /** Kafka places replicas on a broker that is up or down, but not on one that is shutting down. */
@@ -378,19 +380,6 @@ public final class SourceTopics implements AutoCloseable {
         }
       }
       Uninterruptibles.sleepUninterruptibly(PLACEMENT_RETRY_DELAY);
-    }
-  }
-
-  /**
-   * A broker that is still creating a partition can refuse an idempotent producer's first batch and
-   * accept its second; the first then fails for good. The wait ends at {@link #LEADER_TIMEOUT}.
-   */
-  private void waitForLeaders(Topic topic) {
-    long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
-    while (getOffsets().listOffsets(topic, OffsetSpec.latest(), LEADER_TIMEOUT.dividedBy(6)).size()
-            < topic.partitionCount()
-        && System.nanoTime() - deadlineNanos < 0) {
-      Uninterruptibles.sleepUninterruptibly(VISIBILITY_DELAY);
     }
   }
 
@@ -548,15 +537,15 @@ public final class SourceTopics implements AutoCloseable {
   /** A cluster without ZooKeeper accepts a replica for each registered broker, up or down. */
   private boolean acceptsReplicaCount(String topicName, int replicaCount) {
     try {
-      awaitResult(
-          getAdmin()
-              .createTopics(
-                  List.of(new NewTopic(topicName, 1, (short) replicaCount)),
-                  new CreateTopicsOptions().validateOnly(true))
-              .all());
+      validateCreation(topicName, replicaCount);
       return true;
     } catch (LogLakeException exception) {
-      if (exception.getErrorCode() == ErrorCode.INVALID_CONFIGURATION) {
+      // These failures say nothing about replicaCount.
+      Throwable cause = exception.getCause();
+      if (exception.getErrorCode() == ErrorCode.INVALID_CONFIGURATION
+          && !(cause instanceof AuthenticationException
+              || cause instanceof AuthorizationException
+              || cause instanceof UnknownServerException)) {
         return false;
       }
       throw exception;
@@ -565,14 +554,33 @@ public final class SourceTopics implements AutoCloseable {
 
   /** A broker that is down is listed only as a replica of its topics. */
   private int countBrokersByReplicas() {
-    Collection<Node> liveBrokers = awaitResult(getAdmin().describeCluster().nodes());
+    Collection<Node> liveBrokers =
+        retryAfterTimeouts(
+            CALL_TIMEOUT_MILLIS,
+            timeoutMillis ->
+                getAdmin()
+                    .describeCluster(new DescribeClusterOptions().timeoutMs(timeoutMillis))
+                    .nodes());
     if (liveBrokers.size() >= MAX_REPLICA_COUNT) {
       return liveBrokers.size();
     }
     Set<String> topicNames =
-        awaitResult(getAdmin().listTopics(new ListTopicsOptions().listInternal(true)).names());
+        retryAfterTimeouts(
+            CALL_TIMEOUT_MILLIS,
+            timeoutMillis ->
+                getAdmin()
+                    .listTopics(new ListTopicsOptions().listInternal(true).timeoutMs(timeoutMillis))
+                    .names());
     Stream<Node> replicas =
-        awaitResult(getAdmin().describeTopics(topicNames).allTopicNames()).values().stream()
+        retryAfterTimeouts(
+                CALL_TIMEOUT_MILLIS,
+                timeoutMillis ->
+                    getAdmin()
+                        .describeTopics(
+                            topicNames, new DescribeTopicsOptions().timeoutMs(timeoutMillis))
+                        .allTopicNames())
+            .values()
+            .stream()
             .flatMap(topic -> topic.partitions().stream())
             .flatMap(partition -> partition.replicas().stream());
     return (int) Stream.concat(liveBrokers.stream(), replicas).map(Node::id).distinct().count();
@@ -634,18 +642,18 @@ public final class SourceTopics implements AutoCloseable {
    * timeout of its attempt in milliseconds.
    */
   private <T> T retryAfterTimeouts(long timeoutMillis, IntFunction<KafkaFuture<T>> request) {
+    long deadlineNanos = System.nanoTime() + Duration.ofMillis(timeoutMillis).toNanos();
     Iterator<Integer> timeouts = splitTimeout(timeoutMillis).iterator();
+    int attemptTimeoutMillis = timeouts.next();
     while (true) {
       try {
-        return awaitResult(request.apply(timeouts.next()));
+        return awaitResult(request.apply(attemptTimeoutMillis));
       } catch (LogLakeException exception) {
-        boolean isRefused = exception.getCause() instanceof AuthenticationException;
-        if (!(isRefused || exception.getCause() instanceof TimeoutException)
-            || !timeouts.hasNext()) {
+        if (exception.getCause() instanceof TimeoutException && timeouts.hasNext()) {
+          attemptTimeoutMillis = timeouts.next();
+        } else if (!LoginRefusals.isRefusal(exception)
+            || !LoginRefusals.waitForRetry(deadlineNanos)) {
           throw exception;
-        }
-        if (isRefused) {
-          Uninterruptibles.sleepUninterruptibly(REFUSED_CALL_RETRY_DELAY);
         }
       }
     }

@@ -8,6 +8,7 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.ingest.SourceTopics.Topic;
 import io.loglake.ingest.fetch.LeaderEpochs;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,8 @@ import org.apache.kafka.common.errors.TimeoutException;
 public final class TopicOffsets {
   private static final int DEPOSED_LEADER_TIMEOUT_FACTOR = 3;
   private static final Duration DEPOSED_LEADER_RETRY_DELAY = Duration.ofMillis(500);
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration LEADER_RETRY_DELAY = Duration.ofMillis(20);
 
   private final SourceTopics topics;
 
@@ -160,6 +163,26 @@ public final class TopicOffsets {
     return offsetsByTopic;
   }
 
+  /**
+   * A broker that is still creating a partition can refuse an idempotent producer's first batch and
+   * accept its second; the first then fails for good. The wait ends at {@link #LEADER_TIMEOUT}.
+   */
+  void waitForLeaders(Topic topic) {
+    long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
+    try {
+      while (listOffsets(topic, OffsetSpec.latest(), LEADER_TIMEOUT.dividedBy(6)).size()
+              < topic.partitionCount()
+          && System.nanoTime() - deadlineNanos < 0) {
+        Uninterruptibles.sleepUninterruptibly(LEADER_RETRY_DELAY);
+      }
+    } catch (LogLakeException exception) {
+      // The topic exists, and its partitions will report a leader that refuses the login.
+      if (!LoginRefusals.isRefusal(exception)) {
+        throw exception;
+      }
+    }
+  }
+
   private static Map<Integer, ListOffsetsResultInfo> omitOutdatedResponses(
       Map<Integer, ListOffsetsResultInfo> responses, Map<Integer, Integer> minEpochs) {
     return Maps.filterEntries(
@@ -194,8 +217,42 @@ public final class TopicOffsets {
     return offsets;
   }
 
-  /** {@code errorHandler} receives the errors that a retry would repeat. */
+  /**
+   * {@code errorHandler} receives the errors that a retry would repeat. A refused login is one only
+   * if no leader answers within {@code timeout}: it may be that of one leader, or of the broker
+   * that was asked for the leaders.
+   */
   private Map<TopicPartition, ListOffsetsResultInfo> requestOffsets(
+      Map<TopicPartition, OffsetSpec> specifications,
+      IsolationLevel isolation,
+      Duration timeout,
+      Consumer<LogLakeException> errorHandler) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      List<LogLakeException> refusals = new ArrayList<>();
+      var offsets =
+          requestOffsetsOnce(
+              specifications,
+              isolation,
+              timeout,
+              exception -> {
+                if (LoginRefusals.isRefusal(exception)) {
+                  refusals.add(exception);
+                } else {
+                  errorHandler.accept(exception);
+                }
+              });
+      if (refusals.isEmpty() || !offsets.isEmpty()) {
+        return offsets;
+      }
+      if (!LoginRefusals.waitForRetry(deadlineNanos)) {
+        errorHandler.accept(refusals.getFirst());
+        return offsets;
+      }
+    }
+  }
+
+  private Map<TopicPartition, ListOffsetsResultInfo> requestOffsetsOnce(
       Map<TopicPartition, OffsetSpec> specifications,
       IsolationLevel isolation,
       Duration timeout,

@@ -8,8 +8,10 @@ import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.PostgresType;
+import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.sql.SystemSchema.Dependency;
 import io.loglake.sql.binder.ViewDefinition;
+import io.loglake.sql.plan.Relation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -25,9 +27,13 @@ final class CatalogTables {
   /** View identifiers descend from here, so they do not meet those of tables. */
   private static final long LAST_VIEW_OID = Integer.MAX_VALUE;
 
-  /** The columns of {@code system.relations} other than {@code row_count}. */
+  /**
+   * The columns of {@code system.relations} other than {@code row_count} and {@code size_bytes}.
+   */
   private static final Set<Integer> RELATION_DEFINITION_COLUMN_INDEXES =
       Set.of(0, 1, 2, 3, 5, 6, 7);
+
+  private static final int RELATION_SIZE_COLUMN_INDEX = 8;
 
   private final SystemSchema systemSchema;
 
@@ -36,11 +42,11 @@ final class CatalogTables {
   }
 
   void defineRelationTables() {
-    systemSchema.defineTable(
+    systemSchema.defineSource(
         "relations",
-        "schema_name text, table_name text, table_oid oid, column_count int4, row_count int8, options text[], is_view bool, definition text",
+        "schema_name text, table_name text, table_oid oid, column_count int4, row_count int8, options text[], is_view bool, definition text, size_bytes int8",
         Dependency.createForDefinitionColumns(RELATION_DEFINITION_COLUMN_INDEXES),
-        this::streamRelations);
+        this::createRelationSource);
     systemSchema.defineTable(
         "columns",
         "schema_name text, table_name text, table_oid oid, column_name text, ordinal_position int4, data_type text, is_nullable bool, is_hidden bool, column_role text, type_oid oid, type_modifier int4",
@@ -61,18 +67,40 @@ final class CatalogTables {
         CatalogTables::streamGrants);
   }
 
-  private Stream<List<@Nullable Object>> streamRelations(StatementEnvironment environment) {
+  /** Lists the tables' files only for a plan that reads {@code size_bytes}. */
+  private Relation.Source createRelationSource(
+      StatementEnvironment environment, List<ColumnReference> outputs) {
+    return new Relation.Source(
+        outputs,
+        1000,
+        true,
+        indexes ->
+            Relation.createSource(
+                    outputs,
+                    1000,
+                    true,
+                    () ->
+                        streamRelations(environment, indexes.contains(RELATION_SIZE_COLUMN_INDEX))
+                            .iterator())
+                .opener()
+                .apply(indexes));
+  }
+
+  /** The figures of a table are NULL during its replay, so that clients' listings still work. */
+  private Stream<List<@Nullable Object>> streamRelations(
+      StatementEnvironment environment, boolean includesSizes) {
     return Stream.concat(
         streamTables(environment)
             .map(
                 table -> {
                   TableDefinition definition = table.getDefinition();
+                  boolean isComplete = !ReplayCheck.isIncomplete(environment, table);
                   return createRow(
                       "public",
                       definition.name(),
                       computeOid(definition.tableId()),
                       definition.schema().columns().size() - Column.HIDDEN_COLUMNS.size(),
-                      table.getRowCount(),
+                      isComplete ? table.getRowCount() : null,
                       definition.options().isEmpty()
                           ? null
                           : definition.options().entrySet().stream()
@@ -80,7 +108,10 @@ final class CatalogTables {
                               .sorted()
                               .toList(),
                       false,
-                      null);
+                      null,
+                      isComplete && includesSizes
+                          ? SystemTables.sumSizeBytes(SystemTables.listFiles(table))
+                          : null);
                 }),
         streamViews(environment)
             .map(
@@ -93,7 +124,8 @@ final class CatalogTables {
                         null,
                         null,
                         true,
-                        view.definition())));
+                        view.definition(),
+                        null)));
   }
 
   /** A user's view or a system table, which clients see as a view. */

@@ -4,8 +4,16 @@ import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.ReplayProgress;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.engine.expression.ExpressionCompiler;
+import io.loglake.engine.plan.Expression;
+import io.loglake.engine.plan.Expression.ColumnReference;
+import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.plan.Predicates;
+import io.loglake.sql.plan.ScalarExpressions;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 
 /** Keeps statements from the rows of a restored table until its {@link ReplayProgress} ends. */
@@ -33,6 +41,41 @@ final class ReplayCheck {
           .findTable(command.tableName())
           .ifPresent(table -> ReplayProgress.checkNotPending(batch, table));
     }
+  }
+
+  /**
+   * Throws if {@code predicate} may accept a system table's row about an incomplete table. {@code
+   * columnsByName} are the outputs of that system table.
+   */
+  static void requireCompleteMatches(
+      StatementEnvironment environment,
+      Map<String, ColumnReference> columnsByName,
+      Expression predicate) {
+    for (TableSnapshot table : environment.listReadableTables()) {
+      if (isIncomplete(environment, table)) {
+        Map<ColumnReference, Literal> values = new HashMap<>();
+        Map.<String, Object>of(
+                "table_name", table.getDefinition().name(),
+                "table_oid", CatalogTables.computeOid(table.getDefinition().tableId()))
+            .forEach(
+                (name, value) -> {
+                  if (columnsByName.get(name) instanceof ColumnReference column) {
+                    values.put(column, new Literal(value, column.type()));
+                  }
+                });
+        if (!Predicates.isNeverTrue(
+            ExpressionCompiler.foldConstants(
+                ScalarExpressions.replaceColumns(predicate, values)))) {
+          var _ = requireComplete(environment, table);
+        }
+      }
+    }
+  }
+
+  /** Returns whether {@link #requireComplete} would throw. */
+  static boolean isIncomplete(StatementEnvironment environment, TableSnapshot table) {
+    return !environment.isSnapshotPinned()
+        && ReplayProgress.isIncomplete(environment.getSnapshot(), table.getDefinition());
   }
 
   /** Returns {@code table}. Under {@code snapshot_id}, a statement asks for that state as it is. */

@@ -1,5 +1,6 @@
 package io.loglake.sql;
 
+import com.google.common.collect.Maps;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.sql.binder.BoundQuery;
@@ -28,22 +29,30 @@ final class SystemSchema {
 
   private final Map<String, Table> tables = new LinkedHashMap<>();
 
-  /** What a system table reads from the statement's snapshot. */
-  record Dependency(boolean readsSnapshot, Predicate<List<Integer>> readsContents) {
-    static final Dependency CONTENTS = new Dependency(true, _ -> true);
+  /**
+   * What a system table reads from the statement's snapshot. With {@code checksReplay}, a read of a
+   * table's contents fails during that table's replay.
+   */
+  record Dependency(
+      boolean readsSnapshot, Predicate<List<Integer>> readsContents, boolean checksReplay) {
+    static final Dependency CONTENTS = new Dependency(true, _ -> true, false);
 
     /** The listings of {@link StatementEnvironment} record which definitions are read. */
-    static final Dependency DEFINITIONS = new Dependency(true, _ -> false);
+    static final Dependency DEFINITIONS = new Dependency(true, _ -> false, false);
 
     /** The state of nodes or sessions, which is available without a catalog majority. */
-    static final Dependency NONE = new Dependency(false, _ -> false);
+    static final Dependency NONE = new Dependency(false, _ -> false, false);
 
     /**
      * {@link #DEFINITIONS} for a plan that reads only {@code columnIndexes}, else {@link
      * #CONTENTS}.
      */
     static Dependency createForDefinitionColumns(Set<Integer> columnIndexes) {
-      return new Dependency(true, indexes -> !columnIndexes.containsAll(indexes));
+      return new Dependency(true, indexes -> !columnIndexes.containsAll(indexes), false);
+    }
+
+    Dependency withReplayCheck() {
+      return new Dependency(readsSnapshot, readsContents, true);
     }
   }
 
@@ -86,6 +95,15 @@ final class SystemSchema {
             environment.recordTableContentsRead();
           }
           return source.opener().apply(indexes);
+        },
+        (indexes, predicate) -> {
+          if (table.dependency().checksReplay()
+              && table.dependency().readsContents().test(indexes)) {
+            ReplayCheck.requireCompleteMatches(
+                environment,
+                Maps.toMap(table.names(), name -> outputs.get(table.names().indexOf(name))),
+                predicate);
+          }
         });
   }
 

@@ -10,7 +10,6 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.engine.memory.Cancellation;
 import io.loglake.engine.memory.QueryContext.Counter;
-import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.sql.SystemSchema.Dependency;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.parser.StatementParser;
@@ -70,8 +69,9 @@ final class SystemTables {
     schema.defineTable(
         "source_offsets",
         "table_name text, source_partition int4, next_offset int8, topic_id text",
+        Dependency.CONTENTS.withReplayCheck(),
         environment ->
-            readCompleteTables(environment).stream()
+            environment.listReadableTables().stream()
                 .flatMap(
                     table ->
                         new TreeMap<>(table.getSourcePositions())
@@ -86,8 +86,9 @@ final class SystemTables {
     schema.defineTable(
         "files",
         "table_name text, path text, compaction_level int4, row_count int8, size_bytes int8, bucket_start int4, bucket_end int4, min_time timestamp, max_time timestamp",
+        Dependency.CONTENTS.withReplayCheck(),
         environment ->
-            readCompleteTables(environment).stream()
+            environment.listReadableTables().stream()
                 .flatMap(
                     table ->
                         listFiles(table).stream()
@@ -103,36 +104,11 @@ final class SystemTables {
                                         file.buckets().end(),
                                         toTimestamp(file.times().minMillis()),
                                         toTimestamp(file.times().maxMillis())))));
-    schema.defineSource(
+    schema.defineTable(
         "tables",
         "table_name text, table_oid oid, row_count int8, file_count int8, size_bytes int8, rejected_count int8, last_commit_at timestamptz, max_time timestamp, options map",
-        Dependency.createForDefinitionColumns(TABLE_DEFINITION_COLUMN_INDEXES),
-        this::createTableSummarySource);
-  }
-
-  /** A plan that reads only the tables' definitions also answers during a replay. */
-  private Relation.Source createTableSummarySource(
-      StatementEnvironment environment, List<ColumnReference> outputs) {
-    return new Relation.Source(
-        outputs,
-        1000,
-        true,
-        indexes -> {
-          List<TableSnapshot> tables =
-              TABLE_DEFINITION_COLUMN_INDEXES.containsAll(indexes)
-                  ? environment.listReadableTables()
-                  : readCompleteTables(environment);
-          Relation.Source source =
-              Relation.createSource(
-                  outputs, tables.size(), true, () -> streamTableSummaries(tables).iterator());
-          return source.opener().apply(indexes);
-        });
-  }
-
-  private static List<TableSnapshot> readCompleteTables(StatementEnvironment environment) {
-    return environment.listReadableTables().stream()
-        .map(table -> ReplayCheck.requireComplete(environment, table))
-        .toList();
+        Dependency.createForDefinitionColumns(TABLE_DEFINITION_COLUMN_INDEXES).withReplayCheck(),
+        environment -> streamTableSummaries(environment.listReadableTables()));
   }
 
   private void defineClusterTables(
@@ -202,7 +178,7 @@ final class SystemTables {
     schema.defineSource(
         "rejected_records",
         "table_name text, source_partition int4, source_offset int8, reason text, payload bytea, arrival_time timestamptz",
-        Dependency.CONTENTS,
+        Dependency.CONTENTS.withReplayCheck(),
         (environment, outputs) ->
             new Relation.Source(
                 outputs,
@@ -211,9 +187,7 @@ final class SystemTables {
                 indexes ->
                     new RejectedRecordStream(
                         objectStore,
-                        environment.readRejectedRecordTables().stream()
-                            .map(table -> ReplayCheck.requireComplete(environment, table))
-                            .toList(),
+                        environment.readRejectedRecordTables(),
                         environment.getUser().isRestricted(),
                         indexes,
                         Cancellation.CONTEXT.get())));
@@ -276,7 +250,7 @@ final class SystemTables {
                   CatalogTables.computeOid(table.getDefinition().tableId()),
                   table.getRowCount(),
                   files.size(),
-                  files.stream().mapToLong(DataFile::sizeBytes).sum(),
+                  sumSizeBytes(files),
                   table.getRejectedFiles().stream().mapToLong(DataFile::rowCount).sum(),
                   commitTimeBySnapshotId.get(table.getVersion()),
                   toTimestamp(
@@ -324,7 +298,11 @@ final class SystemTables {
     return rows.stream().filter(row -> reader.canReadTable(tableId.applyAsLong(row)));
   }
 
-  private static List<DataFile> listFiles(TableSnapshot table) {
+  static long sumSizeBytes(List<DataFile> files) {
+    return files.stream().mapToLong(DataFile::sizeBytes).sum();
+  }
+
+  static List<DataFile> listFiles(TableSnapshot table) {
     return table.findFiles(BucketRange.ALL, TimeRange.ALL);
   }
 

@@ -39,6 +39,12 @@ final class ReplayCheckTest {
         "SELECT row_count FROM system.tables",
         "SELECT * FROM system.source_offsets",
         "SELECT sum(row_count) FROM system.files",
+        "SELECT count(*) FROM system.files WHERE table_name = 'events'",
+        "SELECT count(*) FROM system.files WHERE table_name = 'numbers' OR row_count > 0",
+        "SELECT count(*) FROM system.files WHERE table_name = 'numbers' OR random() < 0",
+        "SELECT 1 FROM system.tables WHERE row_count > 1000000",
+        "SELECT count(*) FROM system.source_offsets WHERE table_name <> 'numbers'",
+        "WITH f AS (SELECT * FROM system.files) SELECT count(*) FROM f a, f b WHERE a.table_name = 'numbers'",
         "SELECT * FROM system.rejected_records",
         "DELETE FROM system.rejected_records"
       })
@@ -85,6 +91,46 @@ final class ReplayCheckTest {
     fixture.queryRows("INSERT INTO numbers VALUES (1)");
 
     assertErrorCode(fixture.session, "SELECT * FROM numbers", ErrorCode.UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT row_count FROM system.tables WHERE table_name = 'numbers'",
+        "SELECT row_count FROM system.tables WHERE table_oid = 'numbers'::regclass",
+        "SELECT row_count FROM system.tables WHERE table_name <> 'events' ORDER BY table_name",
+        "SELECT sum(row_count) FROM system.files WHERE table_name LIKE 'num%' AND size_bytes > 0",
+        "SELECT * FROM (SELECT table_name AS name, sum(file_count) FROM system.tables GROUP BY 1) WHERE name = 'numbers'",
+        "SELECT count(*) FROM system.source_offsets WHERE table_name IN ('numbers', 'other')",
+        "SELECT count(*) FROM system.rejected_records WHERE table_name = 'numbers'",
+        "SELECT pg_total_relation_size('numbers')"
+      })
+  void answersAStatementThatConcernsOnlyOtherTables(String sql) {
+    fixture.queryRows("CREATE TABLE numbers (id BIGINT) WITH (source = 'none')");
+
+    var rows = fixture.queryRows(sql);
+
+    ReplayProgress.listAll(fixture.catalog)
+        .forEach(replay -> replay.deleteProperty(fixture.catalog));
+    assertThat(rows).isNotEmpty().isEqualTo(fixture.queryRows(sql));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT table_name FROM system.relations WHERE NOT is_view AND row_count IS NULL",
+        "SELECT relname FROM pg_stat_user_tables WHERE n_live_tup IS NULL",
+        "SELECT relname FROM pg_class WHERE reltuples = -1",
+        "SELECT relname FROM pg_class WHERE relkind = 'r' AND pg_size_pretty(pg_table_size(oid)) IS NULL",
+        "SELECT 'events' WHERE pg_database_size('loglake') IS NULL"
+      })
+  void listsTheFiguresOfOnlyThatTableAsUnknown(String sql) {
+    fixture.queryRows("CREATE TABLE numbers (id BIGINT) WITH (source = 'none')");
+
+    assertThat(fixture.queryRows(sql)).isEqualTo(fixture.queryRows("SELECT 'events'"));
+
+    fixture.queryRows("SET snapshot_id = " + snapshotId);
+    assertThat(fixture.queryRows(sql)).isEmpty();
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,9 +33,11 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.DescribeTopicsResult;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -200,6 +203,96 @@ class SourceTopicsTest {
               CheckpointWriter.retryWhileUnavailable(
                   "topic check", () -> topics.findTopic("refused_once")))
           .isPresent();
+    }
+  }
+
+  /** The only broker refuses 3 and 2 replicas, so each count must reach it. */
+  @Test
+  void doesNotTakeARefusedLoginForARefusedReplicaCount() {
+    var refusal = new KafkaFutureImpl<CreateTopicsResult.TopicMetadataAndConfig>();
+    refusal.completeExceptionally(new SaslAuthenticationException("Authentication failed"));
+    AtomicInteger callCount = new AtomicInteger();
+    List<Integer> replicaCounts = new ArrayList<>();
+    WriterTest.Interceptor refuseFirstCalls =
+        (call, arguments) -> {
+          if (callCount.incrementAndGet() <= 5) {
+            return new CreateTopicsResult(Map.of("counted", refusal)) {};
+          }
+          replicaCounts.add(
+              (int) ((NewTopic) ((List<?>) arguments[0]).getFirst()).replicationFactor());
+          return call.call();
+        };
+    try (SourceTopics topics =
+        new SourceTopics(
+            new Settings(Map.of("kafka.bootstrap_servers", cluster.topics.getBootstrapServers())),
+            cluster.catalog,
+            properties ->
+                WriterTest.intercept(
+                    Admin.class, Admin.create(properties), "createTopics", refuseFirstCalls))) {
+      topics.createTopicIfMissing(createTableWithoutTopic(cluster.catalog, "counted"));
+    }
+
+    assertThat(replicaCounts).startsWith(3).contains(2).endsWith(1);
+  }
+
+  @Test
+  void listsTheEndOffsetOfAHealthyLeaderWhileAnotherBrokerRefusesTheLogin() {
+    cluster.createTable("half_refused", 2);
+    var topicRefusal = new KafkaFutureImpl<TopicDescription>();
+    topicRefusal.completeExceptionally(new SaslAuthenticationException("Authentication failed"));
+    var offsetRefusal = new KafkaFutureImpl<ListOffsetsResult.ListOffsetsResultInfo>();
+    offsetRefusal.completeExceptionally(new SaslAuthenticationException("Authentication failed"));
+    AtomicBoolean isFirstDescription = new AtomicBoolean(true);
+    AtomicBoolean isFirstListing = new AtomicBoolean(true);
+    TopicPartition healthy = new TopicPartition("half_refused", 0);
+    WriterTest.Interceptor refuseDescription =
+        (call, _) ->
+            isFirstDescription.getAndSet(false)
+                ? new DescribeTopicsResult(null, Map.of("half_refused", topicRefusal)) {}
+                : call.call();
+    WriterTest.Interceptor refuseListing =
+        (call, _) ->
+            new ListOffsetsResult(
+                Map.of(
+                    healthy,
+                    isFirstListing.getAndSet(false)
+                        ? offsetRefusal
+                        : ((ListOffsetsResult) call.call()).partitionResult(healthy),
+                    new TopicPartition("half_refused", 1),
+                    offsetRefusal));
+    try (SourceTopics topics =
+        new SourceTopics(
+            Settings.DEFAULTS,
+            cluster.catalog,
+            properties ->
+                WriterTest.intercept(
+                    Admin.class,
+                    WriterTest.intercept(
+                        Admin.class, Admin.create(properties), "describeTopics", refuseDescription),
+                    "listOffsets",
+                    refuseListing))) {
+      assertThat(new IngestAdmin(cluster.catalog, topics).listPartitions())
+          .extracting(IngestAdmin.PartitionStatus::endOffset)
+          .startsWith(0L);
+    }
+  }
+
+  @Test
+  void createsATopicWhoseOnlyLeaderRefusesTheLogin() {
+    var refusal = new KafkaFutureImpl<ListOffsetsResult.ListOffsetsResultInfo>();
+    refusal.completeExceptionally(new SaslAuthenticationException("Authentication failed"));
+    WriterTest.Interceptor refuseListing =
+        (_, _) -> new ListOffsetsResult(Map.of(new TopicPartition("unreadable", 0), refusal));
+    try (SourceTopics topics =
+        new SourceTopics(
+            Settings.DEFAULTS,
+            cluster.catalog,
+            properties ->
+                WriterTest.intercept(
+                    Admin.class, Admin.create(properties), "listOffsets", refuseListing))) {
+      assertThat(
+              topics.createTopicIfMissing(createTableWithoutTopic(cluster.catalog, "unreadable")))
+          .isTrue();
     }
   }
 

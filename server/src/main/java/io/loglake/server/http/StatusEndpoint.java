@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Catalog.SnapshotSummary;
 import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.ReplayProgress;
 import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.storage.ObjectStore;
@@ -78,8 +79,8 @@ public final class StatusEndpoint {
   record TableStatus(
       @JsonIgnore long tableId,
       String name,
-      long rowCount,
-      long rejectedRecords,
+      @Nullable Long rowCount,
+      @Nullable Long rejectedRecords,
       @Nullable Long fileCount,
       @Nullable Long freshnessMs,
       @Nullable Long lagRecords,
@@ -177,6 +178,7 @@ public final class StatusEndpoint {
                   table ->
                       describeTable(
                           table,
+                          ReplayProgress.isIncomplete(snapshot, table.getDefinition()),
                           partitionsByTable.getOrDefault(
                               table.getDefinition().tableId(), List.of()),
                           commitsByTable.getOrDefault(table.getDefinition().tableId(), List.of()),
@@ -212,6 +214,7 @@ public final class StatusEndpoint {
 
   private TableStatus describeTable(
       TableSnapshot table,
+      boolean isReplaying,
       List<PartitionStatus> partitions,
       List<SnapshotSummary> commits,
       TableProblems problems) {
@@ -231,8 +234,8 @@ public final class StatusEndpoint {
     return new TableStatus(
         table.getDefinition().tableId(),
         table.getDefinition().name(),
-        table.getRowCount(),
-        table.getRejectedFiles().stream().mapToLong(DataFile::rowCount).sum(),
+        isReplaying ? null : table.getRowCount(),
+        isReplaying ? null : table.getRejectedFiles().stream().mapToLong(DataFile::rowCount).sum(),
         fileCount,
         lagRecords != null && lagRecords > 0 ? freshness.findFreshnessMillis(table) : lagRecords,
         lagRecords,
@@ -240,7 +243,7 @@ public final class StatusEndpoint {
             ? endOffsets.getMax() / endOffsets.getAverage()
             : null,
         canListFiles ? findHottestBucketShare(table) : null,
-        problems.findProblem(table, partitions, commits).orElse(null));
+        problems.findProblem(table, isReplaying, partitions, commits).orElse(null));
   }
 
   /**

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 final class TableProblems {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
   private static final String UNKNOWN_REASON = "the reason could not be read";
+  private static final String REPLAY_PROBLEM =
+      "writers have not yet read the records since the restored backup again";
 
   private final RejectionReasons reasons;
   private final Optional<String> storageProblem;
@@ -39,9 +41,13 @@ final class TableProblems {
 
   /** {@code commits} are the unexpired commits of {@code table}, oldest first. */
   Optional<String> findProblem(
-      TableSnapshot table, List<PartitionStatus> partitions, List<SnapshotSummary> commits) {
+      TableSnapshot table,
+      boolean isReplaying,
+      List<PartitionStatus> partitions,
+      List<SnapshotSummary> commits) {
     return Stream.of(
             storageProblem,
+            isReplaying ? Optional.of(REPLAY_PROBLEM) : Optional.<String>empty(),
             findPartitionProblem(partitions),
             table.getRejectedFiles().stream()
                 .max(Comparator.comparingLong(file -> file.times().maxMillis()))

@@ -3,6 +3,7 @@ package io.loglake.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.ReplayProgress;
 import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
@@ -46,40 +47,15 @@ class StatusEndpointTest {
     for (int index = 0; index < 200; index++) {
       catalog.createTable("t" + index, columns, Map.of());
     }
-    NodeContext context =
-        new NodeContext(
-            "test",
-            Path.of("."),
-            settings,
-            1,
-            1 << 20,
-            0,
-            Clock.systemUTC(),
-            new SimpleMeterRegistry());
     List<HttpURLConnection> connections = new ArrayList<>();
     try (HttpListener listener = new HttpListener(settings, ServerSettings.HTTP_PORT);
         SourceTopics topics = new SourceTopics(settings, catalog)) {
-      new StatusEndpoint(
-              context,
-              catalog,
-              new MemoryObjectStore(),
-              topics,
-              new FreshnessMonitor(catalog, topics),
-              new SqlService(catalog, null, new MemoryObjectStore(), settings))
-          .register(
-              listener, new HttpAuthenticator(new Authenticator("secret", _ -> Optional.empty())));
-      URI uri =
-          URI.create("http://127.0.0.1:%d/v1/tables".formatted(listener.getAddress().getPort()));
+      registerEndpoint(listener, settings, catalog, topics);
       long initialBytes = HttpListenerTest.measureLiveBytes();
       try {
         for (int index = 0; index < 20; index++) {
-          HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
+          HttpURLConnection connection = openConnection(listener, "/v1/tables");
           connections.add(connection);
-          connection.setRequestProperty(
-              "Authorization",
-              "Basic "
-                  + Base64.getEncoder()
-                      .encodeToString("admin:secret".getBytes(StandardCharsets.UTF_8)));
           assertThat(connection.getResponseCode()).isEqualTo(200);
         }
 
@@ -92,6 +68,69 @@ class StatusEndpointTest {
         connections.forEach(HttpURLConnection::disconnect);
       }
     }
+  }
+
+  @Test
+  void reportsNoCountsForATableDuringItsReplay() throws IOException {
+    Settings settings = new Settings(Map.of("http.port", "0"));
+    LocalCatalog catalog = new LocalCatalog(Clock.systemUTC());
+    var columns = List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, true));
+    catalog.createTable("complete", columns, Map.of("source", "none"));
+    long tableId = catalog.createTable("replayed", columns, Map.of()).tableId();
+    catalog.compareAndSetProperty(ReplayProgress.getKey(tableId), 0, ReplayProgress.PENDING_VALUE);
+    try (HttpListener listener = new HttpListener(settings, ServerSettings.HTTP_PORT);
+        SourceTopics topics = new SourceTopics(settings, catalog)) {
+      registerEndpoint(listener, settings, catalog, topics);
+
+      var tables =
+          Json.MAPPER
+              .readTree(openConnection(listener, "/v1/status").getInputStream())
+              .required("tables");
+
+      assertThat(tables)
+          .map(table -> table.required("row_count").asText())
+          .containsExactly("0", "null");
+      assertThat(tables)
+          .map(table -> table.required("rejected_records").asText())
+          .containsExactly("0", "null");
+      assertThat(tables)
+          .map(table -> table.required("problem").asText().contains("restored backup"))
+          .containsExactly(false, true);
+    }
+  }
+
+  private static void registerEndpoint(
+      HttpListener listener, Settings settings, Catalog catalog, SourceTopics topics) {
+    NodeContext context =
+        new NodeContext(
+            "test",
+            Path.of("."),
+            settings,
+            1,
+            1 << 20,
+            0,
+            Clock.systemUTC(),
+            new SimpleMeterRegistry());
+    new StatusEndpoint(
+            context,
+            catalog,
+            new MemoryObjectStore(),
+            topics,
+            new FreshnessMonitor(catalog, topics),
+            new SqlService(catalog, null, new MemoryObjectStore(), settings))
+        .register(
+            listener, new HttpAuthenticator(new Authenticator("secret", _ -> Optional.empty())));
+  }
+
+  private static HttpURLConnection openConnection(HttpListener listener, String path)
+      throws IOException {
+    URI uri = URI.create("http://127.0.0.1:" + listener.getAddress().getPort() + path);
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
+    connection.setRequestProperty(
+        "Authorization",
+        "Basic "
+            + Base64.getEncoder().encodeToString("admin:secret".getBytes(StandardCharsets.UTF_8)));
+    return connection;
   }
 
   /** The checkpoints are 10 ms apart, from time 0. */

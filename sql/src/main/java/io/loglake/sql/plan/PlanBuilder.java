@@ -127,11 +127,7 @@ public final class PlanBuilder {
             new PlanNode.TableScan(scan.tableId(), selectElements(scan.columns(), indexes)),
             selectElements(scan.outputs(), indexes));
       }
-      case Relation.Source source -> {
-        List<Integer> indexes = findNeededIndexes(source.outputs(), neededIds);
-        inputs.add(new QueryPlan.Rows(() -> source.opener().apply(indexes)));
-        yield createInput(inputs.size() - 1, selectElements(source.outputs(), indexes));
-      }
+      case Relation.Source source -> buildSource(source, Predicates.TRUE, neededIds);
       case Relation.Shared shared -> {
         if (!inputIdBySharedId.containsKey(shared.id())) {
           inputs.add(
@@ -142,8 +138,11 @@ public final class PlanBuilder {
         yield createInput(inputIdBySharedId.getOrDefault(shared.id(), -1), shared.outputs());
       }
       case Relation.Filter filter -> {
+        BitSet inputIds = addColumns(neededIds, List.of(filter.predicate()));
         Fragment input =
-            buildFragment(filter.input(), addColumns(neededIds, List.of(filter.predicate())));
+            filter.input() instanceof Relation.Source source
+                ? buildSource(source, filter.predicate(), inputIds)
+                : buildFragment(filter.input(), inputIds);
         // Pushdown may have put a cast of a time column into a comparison.
         Expression predicate =
             Predicates.createAnd(
@@ -196,6 +195,18 @@ public final class PlanBuilder {
       case Relation.Window window -> buildWindow(window, neededIds);
       case Relation.Join join -> buildJoin(join, neededIds);
     };
+  }
+
+  /** {@code predicate} is that of the filter directly above {@code source}. */
+  private Fragment buildSource(Relation.Source source, Expression predicate, BitSet neededIds) {
+    List<Integer> indexes = findNeededIndexes(source.outputs(), neededIds);
+    inputs.add(
+        new QueryPlan.Rows(
+            () -> {
+              source.validator().accept(indexes, predicate);
+              return source.opener().apply(indexes);
+            }));
+    return createInput(inputs.size() - 1, selectElements(source.outputs(), indexes));
   }
 
   private Fragment buildDefinitions(

@@ -141,7 +141,7 @@ public final class Predicates {
     return createAnd(conjuncts);
   }
 
-  static boolean isNeverTrue(Expression predicate) {
+  public static boolean isNeverTrue(Expression predicate) {
     return predicate instanceof Literal && !predicate.equals(TRUE);
   }
 

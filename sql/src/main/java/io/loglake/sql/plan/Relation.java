@@ -15,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -36,16 +37,26 @@ public sealed interface Relation {
   /**
    * Rows produced on the coordinator. {@code opener} takes the indexes of the needed outputs. A
    * {@code rowCount} of 0 is exact; others are estimates. With {@code readsLiveState}, each read
-   * may yield other rows.
+   * may yield other rows. {@code validator} is called before {@code opener}, with the same indexes
+   * and a predicate that every row must satisfy to affect the result.
    */
   record Source(
       List<ColumnReference> outputs,
       long rowCount,
       boolean readsLiveState,
-      Function<List<Integer>, BatchStream> opener)
+      Function<List<Integer>, BatchStream> opener,
+      BiConsumer<List<Integer>, Expression> validator)
       implements Relation {
     /** Keeps a batch small enough to be reserved while other queries hold the memory. */
     private static final long MAX_BATCH_BYTES = 256 << 10;
+
+    public Source(
+        List<ColumnReference> outputs,
+        long rowCount,
+        boolean readsLiveState,
+        Function<List<Integer>, BatchStream> opener) {
+      this(outputs, rowCount, readsLiveState, opener, (_, _) -> {});
+    }
   }
 
   /** Keeps the rows for which {@code predicate} is true. */

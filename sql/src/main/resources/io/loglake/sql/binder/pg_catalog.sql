@@ -10,7 +10,8 @@ CREATE VIEW pg_catalog.pg_class AS
 SELECT table_oid AS oid, table_name AS relname,
   (CASE schema_name WHEN 'public' THEN 2200 ELSE 12000 END)::oid AS relnamespace,
   0::oid AS reltype, 0::oid AS reloftype, 10::oid AS relowner, 0::oid AS relam, 0::oid AS relfilenode,
-  0::oid AS reltablespace, 0 AS relpages, row_count::float8 AS reltuples, 0::oid AS reltoastrelid,
+  0::oid AS reltablespace, 0 AS relpages,
+  (CASE WHEN NOT is_view THEN coalesce(row_count, -1) END)::float8 AS reltuples, 0::oid AS reltoastrelid,
   false AS relhasindex, false AS relisshared, 'p' AS relpersistence,
   CASE WHEN is_view THEN 'v' ELSE 'r' END AS relkind, column_count AS relnatts,
   0 AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
@@ -212,11 +213,12 @@ CREATE FUNCTION pg_encoding_to_char(encoding) AS CASE encoding WHEN 6 THEN 'UTF8
 CREATE FUNCTION pg_table_size(class) AS
   get_table_size(get_listed_oid(class::text));
 CREATE FUNCTION get_table_size(class_oid) AS
-  CASE WHEN class_oid IS NOT NULL THEN (SELECT size_bytes FROM system.tables WHERE table_oid = class_oid) END;
+  CASE WHEN class_oid IS NOT NULL THEN (SELECT size_bytes FROM system.relations WHERE table_oid = class_oid) END;
 CREATE FUNCTION pg_relation_size(class) AS pg_table_size(class);
 CREATE FUNCTION pg_total_relation_size(class) AS pg_table_size(class);
 CREATE FUNCTION pg_database_size(database) AS
-  (SELECT coalesce(sum(size_bytes), 0)::bigint FROM system.tables);
+  (SELECT CASE WHEN count(size_bytes) = count(*) THEN coalesce(sum(size_bytes), 0)::bigint END
+   FROM system.relations WHERE NOT is_view);
 
 -- Every user may use every schema, and only administrators may create tables.
 CREATE FUNCTION has_table_privilege(grantee, object, privileges) AS
