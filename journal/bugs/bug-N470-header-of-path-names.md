@@ -13,6 +13,4 @@ counts like a column's own name. The row `page,user,/b` is still a row.
 
 **Cost.** For a table with a `PATH`, each row's cells are matched as names twice. A line that names other columns and has no JSON below it is a row: nothing tells it from one.
 
-**Retest** (independent model tester, ingest). It found the remainder N505 and the regression N506.
-
 **Retest** (independent model tester). The rule missed some headers (N505) and refused a valid file (N506).

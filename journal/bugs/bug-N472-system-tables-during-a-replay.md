@@ -11,8 +11,6 @@ NULL for the affected table would have made a `sum` or a `coalesce` too low agai
 
 **Test.** `ReplayCheckTest.refusesAStatementThatReadsTheRows`, `listsTheTableAndCountsItsRowsAtANamedSnapshot`.
 
-**Cost.** One table that is still being replayed blocks these figures for every table, for the users who may read it.
-
 **Retest** (independent model tester, ingest). It found N507, and that one replay failed psql's listings of all tables (N531).
 
 **Cost.** One table that was still being replayed blocked these figures for every table, for the users who may read it. N531 limits that.
