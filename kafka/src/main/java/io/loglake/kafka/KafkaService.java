@@ -31,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -340,6 +341,10 @@ public final class KafkaService implements AutoCloseable {
       catchUp.markAllIncomplete();
       recovery.recoverMetadataLog(registry, acceptsDataLoss);
       logDirectory.requireLogRecovery();
+    }
+    if (acceptsDataLoss && !damage.gapOffsets().isEmpty() && !recovery.haveOtherLeaders(registry)) {
+      // The segments after a gap may be the only copies.
+      damage = new SegmentManifest.Damage(true, Map.of());
     }
     exclusion.clearExclusion();
     // The other nodes elect no leaders without the only controller.

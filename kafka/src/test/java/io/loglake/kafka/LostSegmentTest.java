@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.apache.commons.io.FileUtils;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,26 @@ class LostSegmentTest {
       Files.write(listSegments(cluster, 1, 2).get(1), new byte[0]);
 
       startAndCompareLogs(cluster, 3);
+    }
+  }
+
+  @Test
+  void keepsTheSegmentsAfterAGapIfNoOtherNodeLeads() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cluster.startControllers();
+      cluster.createTopic(List.of(List.of(1, 2)));
+      cluster.stopNodes(3);
+      produceAndStop(cluster, 1);
+      Files.delete(listSegments(cluster, 1, 0).getFirst());
+      Files.delete(listSegments(cluster, 2, 0).getFirst());
+      byte[] expectedLog = readLog(cluster, 1, 0);
+
+      for (int number = 1; number <= 3; number++) {
+        cluster.launchNode(number, Map.of("kafka.accept_data_loss", "true"));
+      }
+      cluster.waitUntilReady();
+
+      assertThat(readLog(cluster, 1, 0)).as("log of node 1").isNotEmpty().isEqualTo(expectedLog);
     }
   }
 
