@@ -3,6 +3,7 @@ package io.loglake.importer;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.FieldPath;
 import io.loglake.core.table.TableSchema;
+import io.loglake.core.type.TypeKind;
 import io.loglake.importer.parquet.JsonText;
 import io.loglake.ingest.json.ColumnMatcher;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -238,8 +240,8 @@ final class CsvHeaderFinder {
 
   /**
    * Must be called for each row. Throws if a row may be a header with the first names of PATHs: it
-   * names all columns of {@code current}, or it has no number or time, and JSON below such a name
-   * fits the PATH. {@code values} are the {@code cells} with null for NULL.
+   * names all columns of {@code current}, or no non-text column parses its cell, and JSON below
+   * such a name fits the PATH. {@code values} are the {@code cells} with null for NULL.
    */
   void requireNoPathHeader(
       CsvHeader current, List<String> cells, List<@Nullable String> values, long lineNumber) {
@@ -269,17 +271,37 @@ final class CsvHeaderFinder {
                     next.columns().contains(column) || next.pathIndexes().containsKey(column))) {
       throw createAmbiguityError(lineNumber);
     }
-    if (cells.stream()
-        .noneMatch(
-            cell -> NUMBER_OR_TIME.matcher(cell).matches() && !current.names().contains(cell))) {
-      next.pathIndexes()
-          .forEach(
-              (column, index) -> {
-                PathCell cell = new PathCell(column, index);
-                possibleHeaderLineNumbers.put(cell, lineNumber);
-                cellsWithoutValue.add(cell);
-              });
+    if (hasTypedValue(current, values) && encoder.isValidRow(current, cells)) {
+      return;
     }
+    boolean hasNumberOrTime =
+        cells.stream()
+            .anyMatch(
+                cell -> NUMBER_OR_TIME.matcher(cell).matches() && !current.names().contains(cell));
+    next.pathIndexes()
+        .forEach(
+            (column, index) -> {
+              PathCell cell = new PathCell(column, index);
+              possibleHeaderLineNumbers.put(cell, lineNumber);
+              // Such a line is rarely a header, so only JSON with the PATH's field counts.
+              if (!hasNumberOrTime) {
+                cellsWithoutValue.add(cell);
+              }
+            });
+  }
+
+  /** Returns whether a non-text column has one of {@code values}, other than a current name. */
+  private static boolean hasTypedValue(CsvHeader current, List<@Nullable String> values) {
+    return IntStream.range(0, Math.min(values.size(), current.columns().size()))
+        .anyMatch(
+            index ->
+                current.columns().get(index) instanceof Column column
+                    && column.type().kind() != TypeKind.VARCHAR
+                    && column.type().kind() != TypeKind.BINARY
+                    && !current.pathIndexes().containsKey(column)
+                    && values.get(index) instanceof String value
+                    && !value.isBlank()
+                    && !current.names().contains(value));
   }
 
   /**

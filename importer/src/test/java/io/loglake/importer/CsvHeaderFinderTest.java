@@ -45,7 +45,8 @@ class CsvHeaderFinderTest {
                       "country", DataType.VARCHAR, true, false, "geo.code"),
                   new Catalog.ColumnDefinition("zip", DataType.VARCHAR, true, false, "geo.zip"),
                   new Catalog.ColumnDefinition("lane", DataType.VARCHAR, true, false, "street"),
-                  new Catalog.ColumnDefinition("flat", DataType.VARCHAR, true, false, "unit")),
+                  new Catalog.ColumnDefinition("flat", DataType.VARCHAR, true, false, "unit"),
+                  new Catalog.ColumnDefinition("seen", DataType.TIMESTAMP, true)),
               Map.of());
 
   private final List<String> warnings = new ArrayList<>();
@@ -249,6 +250,10 @@ class CsvHeaderFinderTest {
         "city/Lyon/town/{}",
         "city,country/Lyon,FR/geo,note/null,x/{},y",
         "city,country/Lyon,FR/geo,2fa/{},y",
+        "city,country/Lyon,FR/geo,2024/{\"code\":1},y",
+        "city,country/Lyon,FR/0,geo/x,{\"code\":1}",
+        "city,seen/Lyon,/geo,note/{},",
+        "city,seen/Lyon,/geo,/{},",
         "city,country/Lyon,FR/geo,note/unknown,x/[],y/{\"code\":1},z",
         "city,country/Lyon,FR/street,unit/Main,1"
       })
@@ -270,7 +275,9 @@ class CsvHeaderFinderTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "city,country/7,geo/8,{\"code\":1}/9,FR",
+        "city,country/7,geo/8,{}/9,FR",
+        "seen,country/2027-01-09 10:00:01 UTC,geo/,{\"code\":1}/,FR",
+        "seen,country/9 Jan 2027 10:00:01,geo/,{}/,FR",
         "city,country,id,note/Lyon,geo,2027-01-09T10:00:01Z,x/Nice,{},2027-01-09T10:00:02Z,y/Pau,FR,,z",
         "city,country/Lyon,geo/Nice,[]/Pau,{\"other\":1}",
         "city,country/Lyon,geo/Nice,FR/city,country/Pau,{\"code\":1}"

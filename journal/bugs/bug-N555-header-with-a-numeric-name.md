@@ -1,0 +1,13 @@
+# N555: a later CSV header of PATH names was a row if one of its names was a number
+
+**Found by** an independent model tester. The fix of N506 caused it.
+
+**How it showed.** With `kind TEXT PATH 'event.kind'`, the header `event,2024` above `{"kind":"view"}` was stored as a row, without a warning.
+
+**Cause.** Any cell that looked like a number ruled out a header.
+
+**Fix.** A header is ruled out only if the line is a valid row with a value in a non-text column. Any other number or time only means that the JSON below must have the `PATH`'s field.
+
+**Test.** `CsvHeaderFinderTest.refusesALaterHeaderWithOnlyTheFirstNamesOfPaths`. A test of N506 expected `7,geo` above `{"code":1}` in text columns to be a row. That is this bug, so it now has `{}` below.
+
+**Cost.** Such a row in text columns is refused; `--columns` imports it. A header whose new name is a valid value of the typed column at its index is still a row.
