@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -92,7 +93,10 @@ public final class BlobObjectStore implements ObjectStore {
     return listTargetNodes(path).stream().anyMatch(node -> peers.getPeer(node).isLocal());
   }
 
-  /** Nodes of one host count as sharing a disk. */
+  /**
+   * Every node gets an equal share of the replicas, so the fullest one decides. Nodes of one host
+   * count as sharing a disk.
+   */
   @Override
   public CompletableFuture<Long> fetchSpareBytes() {
     return runBlocking(
@@ -108,17 +112,16 @@ public final class BlobObjectStore implements ObjectStore {
                   .values();
           Multiset<String> hosts =
               ImmutableMultiset.copyOf(Lists.transform(nodes, BlobObjectStore::getHost));
-          List<SpareCapacity.Disk> disks = new ArrayList<>();
+          LongSummaryStatistics spareBytes = new LongSummaryStatistics();
           for (NodeInfo node : nodes) {
             if (responses.get(node.nodeId()) instanceof StatResponse disk) {
-              disks.add(
-                  new SpareCapacity.Disk(
-                      node.zone(),
-                      Math.max(0, disk.availableBytes() - disk.reservedBytes())
-                          / hosts.count(getHost(node))));
+              spareBytes.accept(
+                  Math.max(0, disk.availableBytes() - disk.reservedBytes())
+                      / hosts.count(getHost(node)));
             }
           }
-          return SpareCapacity.computeSpareBytes(disks, placement.getReplicaCount());
+          return (long)
+              ((double) spareBytes.getMin() * spareBytes.getCount() / placement.getReplicaCount());
         });
   }
 
