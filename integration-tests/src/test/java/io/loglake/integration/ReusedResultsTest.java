@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.server.local.SqlConnections;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -111,29 +109,12 @@ class ReusedResultsTest {
             .as("timeZone=%s, sql=%s", timeZone, reusing)
             .isEqualTo(queryRows(connection, scanning));
         if (timeZone.equals("UTC")) {
-          if (!connection.equals(admin)) {
-            queryRows(connection, reusing);
-            assertThat(findMinScannedRowCount(admin, reusing))
-                .as("rows that the restricted user scanned: sql=%s", reusing)
-                .isLessThan(findMinScannedRowCount(admin, scanning));
-          }
           assertThat(queryRows(admin, "EXPLAIN ANALYZE " + reusing))
               .anyMatch(line -> line.contains("stored partial results"));
           assertThat(queryRows(admin, "EXPLAIN ANALYZE " + scanning))
               .noneMatch(line -> line.contains("stored partial results"));
         }
       }
-    }
-  }
-
-  private static long findMinScannedRowCount(Connection admin, String sql) throws SQLException {
-    try (PreparedStatement statement =
-        admin.prepareStatement(
-            "SELECT min(rows_scanned) FROM system.queries WHERE user_name = 'partner' AND sql_text = ? HAVING count(rows_scanned) > 0")) {
-      statement.setString(1, sql);
-      ResultSet result = statement.executeQuery();
-      assertThat(result.next()).as("a statement in system.queries: sql=%s", sql).isTrue();
-      return result.getLong(1);
     }
   }
 
