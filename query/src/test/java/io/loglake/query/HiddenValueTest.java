@@ -122,6 +122,30 @@ class HiddenValueTest {
         .isEqualTo(listScanCounts(view, "2024-06-02"));
   }
 
+  /** The shapes of ReusedResultsTest, whose restricted user cannot read scan paths. */
+  @Test
+  void reusesResultsForEachShapeOfARestrictedUser() {
+    startCluster(1, "scan.result_reuse", "always");
+    String view = createView(0, "SELECT * FROM events WHERE user_id < 20");
+
+    for (String query :
+        List.of(
+            "SELECT date_trunc('day', event_time), count(*), count(DISTINCT user_id), sum(divisor) FROM %s GROUP BY 1 ORDER BY 1",
+            "SELECT event_time::date, extract(hour FROM event_time), avg(divisor), max(to_char(event_time, 'HH24:MI')) FROM %s GROUP BY 1, 2 ORDER BY 1, 2",
+            "SELECT divisor, count(DISTINCT user_id) FROM %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
+            "SELECT count(DISTINCT step), count(DISTINCT divisor), percentile_disc(0.5) WITHIN GROUP (ORDER BY divisor) FROM %s",
+            "SELECT depth, count(*) FROM (SELECT window_funnel(INTERVAL '2' DAY, event_time, step = 0, step = 1, step = 2) AS depth FROM %s GROUP BY user_id) AS users GROUP BY 1 ORDER BY 1")) {
+      String sql = query.formatted(view + " WHERE event_time >= '2023-11-13 06:00:00'");
+      runStatement(partner, sql);
+      executions.clear();
+      runStatement(partner, sql);
+
+      assertThat(executions)
+          .as("sql=%s", sql)
+          .anyMatch(execution -> execution.getCount(QueryContext.Counter.PATH_REUSED) > 0);
+    }
+  }
+
   @Test
   void showsCountersOnlyForOwnQueriesOfGrantedTables() {
     startCluster(1, "scan.streaming", "auto");
