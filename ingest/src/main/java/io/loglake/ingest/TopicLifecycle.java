@@ -122,6 +122,12 @@ public final class TopicLifecycle {
         && !table.options().containsKey(TableOptions.KAFKA_TOPIC)) {
       requireUnsharedTopic(table, batch);
     }
+    if (wasRenamed && options.start() == null && hasForeignDroppedRecords(table, topic, batch)) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_PARAMETER_VALUE,
+          "Table %s needs the option kafka_start, because the table that was renamed from %s has read topic %s and was named in a DROP TABLE. Use 'earliest' to read that table's records again, or 'latest' to skip them"
+              .formatted(table.name(), table.name(), topic.name()));
+    }
     if (options.start() == null
         && (hasRecordsOfUnknownTable(topic, wasRenamed)
             || hasRecordsOfIncompleteDrop(table, topic))) {
@@ -185,20 +191,38 @@ public final class TopicLifecycle {
       return false;
     }
     String topicName = SourceTopics.getTopicName(table);
-    boolean dropsCommittedName;
-    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      dropsCommittedName =
-          snapshot.getTables().stream()
-              .map(TableSnapshot::getDefinition)
-              .anyMatch(
-                  other ->
-                      (other.name().equals(table.name()) || other.name().equals(renamed.name()))
-                          && SourceTopics.getTopicName(other).equals(topicName)
-                          && batch.findTable(other.tableId()).isEmpty());
-    }
-    return dropsCommittedName
+    return dropsCommittedName(table, batch) || dropsCommittedName(renamed, batch)
         ? topics.findConfirmedTopic(topicName).filter(topics::isOwnedTopic).isPresent()
         : Stream.of(table, renamed).anyMatch(named -> DroppedRecords.hasProperty(batch, named));
+  }
+
+  /**
+   * Returns whether {@code batch} drops a committed table with the name and topic of {@code table}.
+   */
+  private boolean dropsCommittedName(TableDefinition table, DefinitionBatch batch) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      return snapshot.getTables().stream()
+          .map(TableSnapshot::getDefinition)
+          .anyMatch(
+              other ->
+                  other.name().equals(table.name())
+                      && SourceTopics.getTopicName(other).equals(SourceTopics.getTopicName(table))
+                      && batch.findTable(other.tableId()).isEmpty());
+    }
+  }
+
+  /**
+   * Returns whether the {@link DroppedRecords} under the name of {@code table} belong to a renamed
+   * table: one that {@code batch} drops under its new name, or one whose DROP TABLE failed.
+   */
+  private boolean hasForeignDroppedRecords(
+      TableDefinition table, SourceTopics.Topic topic, DefinitionBatch batch) {
+    return topics.isOwnedTopic(topic)
+        && (dropsCommittedName(table, batch)
+            || (DroppedRecords.openProperty(catalog, table).read().value()
+                    instanceof DroppedRecords dropped
+                && dropped.topicId().equals(topic.topicId())
+                && batch.findTable(dropped.tableId()).isPresent()));
   }
 
   private void requireStartPositions(TableDefinition table) {
@@ -447,19 +471,10 @@ public final class TopicLifecycle {
     if (committed.name().equals(dropped.name())) {
       return;
     }
-    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      // The drop of such a table stores the same offsets, and would conflict with the batch.
-      if (snapshot.getTables().stream()
-          .map(TableSnapshot::getDefinition)
-          .anyMatch(
-              other ->
-                  other.name().equals(dropped.name())
-                      && SourceTopics.getTopicName(other).equals(SourceTopics.getTopicName(dropped))
-                      && batch.findTable(other.tableId()).isEmpty())) {
-        return;
-      }
+    // The drop of such a table stores the same offsets, and would conflict with the batch.
+    if (!dropsCommittedName(dropped, batch)) {
+      DroppedRecords.copyToNewName(catalog, committed, dropped, batch);
     }
-    DroppedRecords.copyToNewName(catalog, committed, dropped, batch);
   }
 
   /** Reads the properties before Kafka, so that a slow statement cannot replace newer offsets. */

@@ -117,6 +117,28 @@ class SourceTopicTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  void requiresAStartUnderTheOldNameOfATableWithADrop(boolean hasDropFailed) throws SQLException {
+    String name = "rebuilt_" + hasDropFailed;
+    cluster.execute("CREATE TABLE " + name + " (id BIGINT) WITH (kafka_partitions = '1')");
+    cluster.produce(name, List.of("{\"id\":1}"));
+    if (hasDropFailed) {
+      assertRefused(
+          "CREATE TABLE %1$s_new (id BIGINT) WITH (kafka_topic = '%1$s'); DROP TABLE %1$s; ALTER TABLE %1$s_new RENAME TO %1$s"
+              .formatted(name),
+          "needs the option kafka_start");
+    }
+    String rebuild =
+        "ALTER TABLE %1$s RENAME TO %1$s_old; CREATE TABLE %1$s (id BIGINT) WITH (kafka_topic = '%1$s'%2$s)"
+            + (hasDropFailed ? "" : "; DROP TABLE %1$s_old");
+
+    assertRefused(rebuild.formatted(name, ""), "needs the option kafka_start");
+
+    cluster.execute(rebuild.formatted(name, ", kafka_start = 'earliest'"));
+    assertFinalIds(name, "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
   void startsAtTheEndThatTheStatementSawBeforeItsCommit(boolean hasTopic) throws SQLException {
     String name = "uncommitted_" + hasTopic;
     if (hasTopic) {
