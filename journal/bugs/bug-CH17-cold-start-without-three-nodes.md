@@ -13,3 +13,5 @@ That state looked like a rollback of all disks, because nothing on a disk showed
 **Cost.** Up to two small fsyncs a second on each blob disk.
 
 **Test.** `MinorityFaultTest.acceptsWritesAfterAColdStartWithoutThreeOfSevenNodes`. `refusesWritesAfterAColdStartOnCopiesThatAreOlderThanAnUnavailableObject` keeps the guarantee of K3 for a majority.
+
+**Retest** (independent model tester, availability). With three of seven nodes down, writes resumed after power losses and a restore. Rolled-back, blank and swapped disks took no write.

@@ -11,3 +11,5 @@
 
 **Retest** (independent model tester, query execution). Of 160 rollups and cubes with constant keys compared with PostgreSQL 15, keys inside
 aggregates and GROUPING were right, but a key in a percentile's fraction now gives a wrong total row (N111).
+
+**Retest** (independent model tester, SQL). No wrong value.

@@ -13,3 +13,5 @@ limit for the whole shutdown is unchanged. During the drain it keeps dropping th
 **Test.** `QueryLifecycleTest.completesAnExportThatOutlivesTheDrainOfAWorker`. `retriesATaskThatOutlivesTheDrainOfItsWorker` sets the timeout to 0, and so keeps its drain of 10 s.
 
 **Cost.** An open cursor on another node delays the exit by up to 30 s instead of 10. An export that outlasts the timeout still fails, like a statement of the stopping node.
+
+**Retest** (independent model tester, availability). Six export shapes were exact across a drain. It found the remainder N561.

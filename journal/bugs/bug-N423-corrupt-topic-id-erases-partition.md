@@ -11,3 +11,5 @@
 **Test.** `MetadataRepairTest.restoresAChangedTopicId`, `repairsAMetadataBatchAndADirectoryFromTheBrokers`, `refusesToStartWithoutAnIntactCopy`.
 
 **Cost.** Every start validates and parses the retained metadata log: 0.5 s for 46 MB of small batches.
+
+**Retest** (independent model tester, Kafka disks). 14 fault rounds on one, three and five nodes kept no undamaged node from starting. It found the remainder N525.

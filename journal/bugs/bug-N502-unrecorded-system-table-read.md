@@ -6,3 +6,5 @@
 - **Fix:** `SystemSchema` records a read of every table's rows for each system table, unless its definition declares a smaller dependency or lists the columns that describe only definitions. That adds `system.relations` and `system.ingest_partitions`. The catalog functions read through system tables; `current_snapshot_id('table')` did not, and now records that it looked up a name.
 - **Test:** `TransactionBindingTest.failsIfANameStandsForSomethingElse`, and `commitsBesideAChangeThatItDoesNotDependOn` for reads that must not conflict.
 - **Cost:** `SELECT * FROM pg_class` and `system.ingest_partitions` now cause the needless `40001` of [N316](bug-N316-ddl-skipped-in-old-snapshot.md) too.
+
+**Retest** (independent model tester, SQL). Under `SERIALIZABLE`, 19 reads of table contents gave `40001`, and 10 reads of definitions committed. The cases of N500, N501, N503 and N495 pass.

@@ -13,3 +13,5 @@
 **Cost.** A later header with a new name that is a number, such as `event,2024`, is a row unless it has all current columns, as for other later headers.
 
 N555 and N556 replaced the rule for numbers and times.
+
+**Retest** (independent model tester, SQL). It found N555 and N556.

@@ -12,3 +12,5 @@ That was not enough on real brokers: the wait for a new topic's leaders still fa
 **Test.** `SourceTopicsTest.listsTheEndOffsetOfAHealthyLeaderWhileAnotherBrokerRefusesTheLogin`, `createsATopicWhoseOnlyLeaderRefusesTheLogin`, `doesNotTakeARefusedLoginForARefusedReplicaCount`.
 
 **Cost.** If every broker refuses the password or fails the TLS handshake, a statement fails after 15 s instead of 3 s, and a listing of partitions takes 3 s. The client selects the broker at random, so a call can still meet the same one until its timeout.
+
+**Retest** (independent model tester, SQL). With one broker refusing the login, no state was false, and new topics had three replicas. `CREATE TABLE` took 32 s.

@@ -9,3 +9,5 @@
 - **Option rejected:** The strict listing only for a sole member. Three members whose volumes are restored from snapshots together with a blob disk would then serve their old state.
 - **Test:** `RolledBackMachineTest`: the two tests of the override, the test of the error, and the expected failure `servesAfterAPowerLossWhileABlobNodeIsDown`.
 - **Cost:** The override on disks that were in fact rolled back loses what only the missing node knows.
+
+**Retest** (independent model tester, restore). The override ends the suspension, is ignored when it is left set, and yields to evidence on a live blob node. It does not wait for a blob node that is still starting.

@@ -7,3 +7,5 @@
 - **Option rejected:** Remembering a confirmed endpoint in the data directory. New query nodes and tools have none.
 - **Test:** `S3StorageTest.refusesAProcessWithAnotherStore`, with an endpoint that is full, then a mirror, then a gateway.
 - **Cost:** A process on a full mirror starts, and then fails its writes instead of exiting.
+
+**Retest** (independent model tester, restore). A writer and a query node on a full copy of the bucket wrote and deleted nothing there.

@@ -7,3 +7,5 @@
 - **Test:** `RestoredCatalogTest`, both cases.
 - **Cost:** One more check of each such disk after a restore.
 - **Limit:** Disks that reboot before a new cluster's first backup become current only at their next start.
+
+**Retest** (independent model tester, restore). The disks became current after a restore, and a later reboot with one blob node down served.

@@ -12,3 +12,5 @@ The size functions read the new column `system.relations.size_bytes`, which is N
 **Test.** `ReplayCheckTest.answersAStatementThatConcernsOnlyOtherTables`, `listsTheFiguresOfOnlyThatTableAsUnknown`, `refusesAStatementThatReadsTheRows`.
 
 **Cost.** `system.relations` has one more column. A statement that selects the other tables only through a join still fails.
+
+**Retest** (independent model tester, SQL). 79 queries, nine psql commands and `/v1/status` during a replay gave the right answer, NULL or `58030`.

@@ -11,3 +11,5 @@
 **Test.** `CompactedReplicaTest.keepsACommittedBatchThatAnotherReplicaHasRemoved`.
 
 **Cost.** N410 is open again. It needs a replica that was down for longer than `delete.retention.ms`.
+
+**Retest** (independent model tester, sources). The revert is complete, and the cases of N543 and N544 pass.

@@ -6,3 +6,5 @@
 - **Fix:** They are compared again just before the claim.
 - **Limit:** A drop between the claim and the last command still refuses the restore and leaves the claim. Nothing is lost, and the next restore takes a higher one.
 - **Test:** `SkippedDropsTest.writesNoClaimIfADropDuringTheWaitRefusesTheRestore`.
+
+**Retest** (independent model tester, restore). A drop during the restore's wait left no claim.

@@ -10,3 +10,5 @@
 and the second sees the property. The case without a writer was run on the real programs, where it failed before the fix and passes after it.
 
 **Cost.** As in N540.
+
+**Retest** (independent model tester, sources). Of 70 generated transactions, four were wrong (N575). It also found N576 and N577.

@@ -31,3 +31,5 @@ distinct count, which visits all its values for each result. An offset over doub
 equalled PostgreSQL 15. It has no `DISTINCT` or percentile in windows, so 464 of those were compared with its correlated subqueries; they differ only in the choice between 0 and -0.
 
 **Cost.** A frame with `DISTINCT` is recomputed whenever its start moves. Aggregates whose result lists its values in order stay refused with `DISTINCT` or `ORDER BY`, as the manual now says.
+
+**Retest** (independent model tester, SQL). 1,025 window queries equaled PostgreSQL, and seven over 2 million rows at 64 MiB equaled DuckDB. A running percentile is quadratic in its distinct values.

@@ -7,3 +7,5 @@
 - **Test:** `StatementComparisonTest.combinesARegclassWithATextLiteral` and `statements.sql`. Of 63 forms on a cluster, 57 equalled PostgreSQL 15 and the others were refused.
 - **Cost:** None.
 - **Open:** A list that mixes numbers and names, and psql's `\d pg_class`. `to_json` and `quote_nullable` exist for no type. Expected failure: `StatementComparisonTest.comparesARegclassWithNumbersAndNames`.
+
+**Retest** (independent model tester, SQL). No wrong value; some forms are refused.

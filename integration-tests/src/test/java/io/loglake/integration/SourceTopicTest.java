@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.loglake.core.Futures;
+import io.loglake.testing.ExpectedFailure;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -179,6 +180,22 @@ class SourceTopicTest {
 
       assertThatThrownBy(connection::commit).hasMessageContaining("offset=0, earliestOffset=1");
     }
+  }
+
+  @Test
+  @ExpectedFailure(value = "N577", message = "cannot start at offset 0")
+  void startsAfterATableThatItsTransactionRenamedAndDroppedOnATrimmedTopic() throws SQLException {
+    cluster.execute("CREATE TABLE moved (id BIGINT) WITH (kafka_partitions = '1')");
+    cluster.produce("moved", List.of("{\"id\":1}", "{\"id\":2}"));
+    cluster.waitForRowCount("moved", 2);
+    deleteRecords("moved", 1);
+
+    cluster.execute(
+        "ALTER TABLE moved RENAME TO successor; DROP TABLE successor;"
+            + " CREATE TABLE successor (id BIGINT) WITH (kafka_topic = 'moved')");
+    cluster.produce("moved", List.of("{\"id\":3}"));
+
+    assertFinalIds("successor", "3");
   }
 
   @Test
