@@ -14,3 +14,5 @@ A directory with an unknown id or none stays, because in N403 and N423 it had th
 **Cost.** A run with a stray directory reads its metadata log once more.
 
 **Limits.** The directory of a deleted topic stays if the node's metadata log no longer has the deletion. So does an old replica of a partition that has been assigned to the node again.
+
+**Retest** (independent model tester, Kafka). A node deleted the strays of a topic that was re-created while it was down. No stray with the only records was deleted.

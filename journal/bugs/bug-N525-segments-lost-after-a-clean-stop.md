@@ -19,3 +19,5 @@ Kafka's recovery points would show only a lost end. Offsets alone cannot show a 
 **Cost.** One file per shutdown, and one `stat` per segment at a shutdown and a start. A damaged node recovers all its logs. Two nodes with gaps can wait for each other until `kafka.accept_data_loss`.
 
 **Limits.** A first or middle segment that is lost while Kafka runs, or after a crash, is not detected. After the shutdown of a version without the manifest, only a lost end is, by its recovery point, and stopped nodes are still skipped.
+
+**Retest** (independent model tester, Kafka). Clean restarts, reboots and a full disk under producers and trimming gave no false report of damage. It found the regression N570. The cases of N526 and N527 pass.

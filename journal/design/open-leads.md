@@ -20,6 +20,12 @@ These were seen once or only read. None has a test.
 | Kafka | A rolled-back controller of three halted once during a restore, probably through N204's gap. No record was lost. `CREATE TABLE` gets `58030` for seconds after a clone's restore. |
 | Memory | SQL clients that pipeline small statements without reading each hold up to 256 KiB outside N214's limit. A canceled checkpoint releases its budget while its encoder may still run. |
 | Import | An admin call that spans both a backward clock step and a broker failure may still hang (N216). |
+| Kafka | A verification can shorten segments while `segment-sizes.v1` exists, so a restart during it may report false damage. A gap while replication rises from one to three may wait forever. Malformed `quorum-state` on two controllers makes both wait. |
+| Ingest | `hasRecordsOfUnknownTable` accepts the offsets of only some partitions. A deposed leader's end offset could lower `freshness_ms`. With 5 minutes of clock skew, `TrimLock` can expire early. |
+| Restore | `ADD COLUMN` is refused during a replay, so after a restore of an older backup, the replayed records lose the fields of later columns. `system.ingest_partitions.next_offset` goes back during a replay. |
+| Blob | A disk that its recorded position admitted may then admit rolled-back peers. A catalog that `trust_local_state` resumes after a rollback may reuse the snapshot ids of such positions. A process on the wrong bucket stays ready. |
+| Query | Beside many idle wide cursors, a `FETCH` timed out instead of failing with `53000`. Nothing bounds the windows that `StreamedColumn.readValues` requests at once. Executing a completed portal again gives `34000`. |
+| Tools | On S3, `verify` passes a file with a corrupt Parquet footer or index; SQL answers stay right. |
 | Local cluster | A paused node escapes the version check. After the TLS files move, a partial `cluster start --set` fails on the old paths. |
 
 ## Changed tests
