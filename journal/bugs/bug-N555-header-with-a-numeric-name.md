@@ -11,3 +11,5 @@
 **Test.** `CsvHeaderFinderTest.refusesALaterHeaderWithOnlyTheFirstNamesOfPaths`. A test of N506 expected `7,geo` above `{"code":1}` in text columns to be a row. That is this bug, so it now has `{}` below.
 
 **Cost.** Such a row in text columns is refused; `--columns` imports it. A header whose new name is a valid value of the typed column at its index is still a row.
+
+**Retest** (independent model tester, last fixes). Five valid files import with the right counts. The header `event,y` above a `BOOLEAN` second column is stored as a row.

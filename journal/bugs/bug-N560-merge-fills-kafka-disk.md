@@ -9,3 +9,5 @@
 **Fix.** That commit is undone, so N394 is open again. A later fix must keep a merge's output out of each node's reserve of 15%.
 
 **Test.** None of its own. The tester ran the case on the earlier code, where the merge waits and producers continue.
+
+**Retest** (independent model tester, last fixes). The merge waits, producers continue, and the rows are exact.

@@ -11,3 +11,5 @@
 **Test.** `LostSegmentTest.keepsTheSegmentsAfterAGapIfNoOtherNodeLeads`.
 
 **Cost.** Such a start waits up to 15 s for an answer about the leaders. A gap that is kept is not refilled, even from an intact node that starts later, so its records are unreadable while this node leads.
+
+**Retest** (independent model tester, last fixes). The original case lost 0 of 1,450 records.

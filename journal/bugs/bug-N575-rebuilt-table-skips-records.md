@@ -11,3 +11,5 @@
 **Cost.** A refusal where starting at offset 0 would be better. That needs the offsets to be stored in the batch, under the table's id, which would also end N576 and N577.
 
 **Test.** `SourceTopicTest.requiresAStartUnderTheOldNameOfATableWithADrop`, which fails without the fix.
+
+**Retest** (independent model tester, last fixes). None of 21 DDL sequences lost rows. It found the regression N585.

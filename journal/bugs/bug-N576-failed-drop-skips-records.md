@@ -9,3 +9,5 @@
 **Fix.** If the table that they belong to still exists, `CREATE TABLE` needs `kafka_start`. If that table was dropped meanwhile under its new name, the new one still skips the records before the failed drop (from reading).
 
 **Test.** `SourceTopicTest.requiresAStartUnderTheOldNameOfATableWithADrop`, which fails without the fix.
+
+**Retest** (independent model tester, last fixes). The original case is refused. So was the remainder above, in one run.

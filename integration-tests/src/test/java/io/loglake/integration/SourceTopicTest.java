@@ -199,6 +199,24 @@ class SourceTopicTest {
   }
 
   @Test
+  @ExpectedFailure(value = "N585", message = "needs the option kafka_start")
+  void replacesATableThatAnEarlierSwapRenamed() throws SQLException {
+    cluster.execute("CREATE TABLE reused (id BIGINT) WITH (kafka_partitions = '1')");
+    cluster.execute("CREATE TABLE reused_new (id BIGINT) WITH (kafka_topic = 'reused')");
+    cluster.produce("reused", List.of("{\"id\":1}"));
+    cluster.waitForRowCount("reused_new", 1);
+    cluster.execute("ALTER TABLE reused RENAME TO reused_old");
+    cluster.execute("ALTER TABLE reused_new RENAME TO reused");
+    cluster.execute("DROP TABLE reused_old");
+
+    cluster.execute(
+        "DROP TABLE reused; CREATE TABLE reused (id BIGINT) WITH (kafka_topic = 'reused')");
+    cluster.produce("reused", List.of("{\"id\":2}"));
+
+    assertFinalIds("reused", "2");
+  }
+
+  @Test
   void refusesASecondTableOnATrimmedTopic() throws SQLException {
     cluster.execute("CREATE TABLE first_reader (id BIGINT) WITH (kafka_partitions = '1')");
     cluster.produce("first_reader", List.of("{\"id\":1}", "{\"id\":2}", "{\"id\":3}"));

@@ -135,9 +135,14 @@ class HiddenValueTest {
             "SELECT divisor, count(DISTINCT user_id) FROM %s GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
             "SELECT count(DISTINCT step), count(DISTINCT divisor), percentile_disc(0.5) WITHIN GROUP (ORDER BY divisor) FROM %s",
             "SELECT depth, count(*) FROM (SELECT window_funnel(INTERVAL '2' DAY, event_time, step = 0, step = 1, step = 2) AS depth FROM %s GROUP BY user_id) AS users GROUP BY 1 ORDER BY 1")) {
-      String sql = query.formatted(view + " WHERE event_time >= '2023-11-13 06:00:00'");
+      String rows = view + " WHERE event_time >= '2023-11-13 06:00:00'";
+      String sql = query.formatted(rows);
       runStatement(partner, sql);
       executions.clear();
+      runStatement(partner, query.formatted(rows + " AND random() < 2"));
+      assertThat(executions)
+          .isNotEmpty()
+          .noneMatch(execution -> execution.getCount(QueryContext.Counter.PATH_REUSED) > 0);
       runStatement(partner, sql);
 
       assertThat(executions)
