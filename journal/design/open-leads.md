@@ -26,6 +26,7 @@ These were seen once or only read. None has a test.
 | Blob | A disk that its recorded position admitted may then admit rolled-back peers. A catalog that `trust_local_state` resumes after a rollback may reuse the snapshot ids of such positions. A process on the wrong bucket stays ready. |
 | Query | Beside many idle wide cursors, a `FETCH` timed out instead of failing with `53000`. Nothing bounds the windows that `StreamedColumn.readValues` requests at once. Executing a completed portal again gives `34000`. |
 | Tools | On S3, `verify` passes a file with a corrupt Parquet footer or index; SQL answers stay right. |
+| Kafka | A history of 431,480 records and 26 faults at ee982789 stored one record of a librdkafka producer twice. It was in flight for 12.6 s during a power loss and a clock step, beside an out-of-order sequence error, which fits WA19. The record has no offsets to prove that. |
 | Local cluster | A paused node escapes the version check. After the TLS files move, a partial `cluster start --set` fails on the old paths. |
 
 ## Changed tests

@@ -160,6 +160,18 @@ final class TransactionBindingTest {
   }
 
   @Test
+  @ExpectedFailure(value = "N580", message = "retry")
+  void commitsAfterNamingOneTableInCurrentSnapshotIdBesideDdlOfAnother() {
+    executeScript(
+        session,
+        "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT current_snapshot_id('t'); INSERT INTO t VALUES (1)");
+    fixture.queryRows("ALTER TABLE u ADD COLUMN e TEXT");
+
+    assertThat(session.prepareStatement("COMMIT", List.of()).execute(List.of()).command())
+        .isEqualTo("COMMIT");
+  }
+
+  @Test
   void commitsATruncationIfItReadOnlyItsOwnRows() {
     executeScript(session, "BEGIN ISOLATION LEVEL REPEATABLE READ; TRUNCATE t; TABLE t");
     fixture.queryRows("ALTER TABLE t SET (retention = '30d')");

@@ -1,0 +1,11 @@
+# N580: `current_snapshot_id('t')` conflicts with DDL of any table
+
+**Found by.** An independent model tester, in a recorded history. It came with N502's fix.
+
+**How it showed.** 99 of 265 `SERIALIZABLE` transactions that called it failed with `40001`, most without a conflict. With `current_snapshot_id()` they commit.
+
+**Cause.** `FunctionBinder` calls `findRelationOid`, which records a listing of all relations.
+
+**Fix.** None yet. It should record the read of that one name.
+
+**Test.** `TransactionBindingTest.commitsAfterNamingOneTableInCurrentSnapshotIdBesideDdlOfAnother`, expected to fail.
