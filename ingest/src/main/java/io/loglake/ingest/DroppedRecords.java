@@ -7,24 +7,29 @@ import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The records of a dropped table in a topic that LogLake created. A new table of the same name
- * starts after them.
+ * starts after them. The batch of the drop stores the value. Earlier versions stored it before that
+ * batch, so theirs may be from a DROP TABLE that failed.
  *
  * @param endOffsets the end of each partition when the table was dropped
- * @param startOffsets where the table itself starts, in case its DROP TABLE fails; null means 0
+ * @param startOffsets where the table itself starts, if an earlier version stored the value; null
+ *     means 0
  * @param observedOffsets the table's committed offsets that Kafka's end offsets supersede; null if
  *     an earlier version stored the value
  * @param endPositions the fingerprints of {@code endOffsets}
  * @param startPositions the fingerprints of {@code startOffsets}
  * @param lacksEndOffsets whether Kafka did not report the end of some partition, which then has the
  *     table's committed offset
- * @param committedName null unless the transaction of the drop renamed the table from this name
+ * @param committedName the table's name before the transaction of the drop; null if the value was
+ *     stored before that transaction's batch
  */
 public record DroppedRecords(
     long tableId,
@@ -94,42 +99,48 @@ public record DroppedRecords(
                     != observedOffsets.getOrDefault(position.getKey(), 0L));
   }
 
-  static VersionedProperty<DroppedRecords> openProperty(Catalog catalog, TableDefinition table) {
-    return new VersionedProperty<>(catalog, getKey(table), DroppedRecords.class);
+  /** Returns the value under the name of {@code table}, with a {@code committedName}. */
+  static @Nullable DroppedRecords findRecords(DefinitionBatch batch, TableDefinition table) {
+    return findStoredValue(batch, table)
+        .map(
+            stored ->
+                new DroppedRecords(
+                    stored.tableId,
+                    stored.topicId,
+                    stored.endOffsets,
+                    stored.startOffsets,
+                    stored.observedOffsets,
+                    stored.endPositions,
+                    stored.startPositions,
+                    stored.lacksEndOffsets,
+                    Objects.requireNonNullElse(stored.committedName, table.name())))
+        .orElse(null);
   }
 
-  static boolean hasProperty(DefinitionBatch batch, TableDefinition table) {
-    return batch.findProperty(getKey(table)).isPresent();
+  /** Returns the value under the name of {@code table} if it may be from a failed DROP TABLE. */
+  static Optional<DroppedRecords> findUnconfirmedRecords(
+      DefinitionBatch batch, TableDefinition table) {
+    return findStoredValue(batch, table).filter(stored -> stored.committedName == null);
   }
 
-  /** The copy is in {@code batch}, because {@code table} keeps its name if the batch fails. */
-  static void copyToNewName(
-      Catalog catalog, TableDefinition table, TableDefinition renamed, DefinitionBatch batch) {
-    if (openProperty(catalog, table).read().value() instanceof DroppedRecords dropped
-        && dropped.tableId == table.tableId()) {
-      batch.setProperty(
-          getKey(renamed),
-          VersionedProperty.encode(
-              new DroppedRecords(
-                  dropped.tableId,
-                  dropped.topicId,
-                  dropped.endOffsets,
-                  null,
-                  dropped.observedOffsets,
-                  dropped.endPositions,
-                  Map.of(),
-                  dropped.lacksEndOffsets,
-                  table.name())));
-    }
+  /** Returns the table id of the value under each name that has one for {@code topic}. */
+  public static List<Long> listTableIds(DefinitionBatch batch, SourceTopics.Topic topic) {
+    return batch.findProperties(getKeyPrefix(topic.name())).values().stream()
+        .map(value -> VersionedProperty.decode(value, DroppedRecords.class))
+        .filter(dropped -> dropped.topicId.equals(topic.topicId()))
+        .map(DroppedRecords::tableId)
+        .toList();
   }
 
-  public static boolean hasDroppedTable(Catalog catalog, SourceTopics.Topic topic) {
-    return catalog.getProperties(getKeyPrefix(topic.name())).values().stream()
-        .anyMatch(
-            property ->
-                VersionedProperty.decode(property.value(), DroppedRecords.class)
-                    .topicId()
-                    .equals(topic.topicId()));
+  void addToBatch(DefinitionBatch batch, TableDefinition table) {
+    batch.setProperty(getKey(table), VersionedProperty.encode(this));
+  }
+
+  private static Optional<DroppedRecords> findStoredValue(
+      DefinitionBatch batch, TableDefinition table) {
+    return batch
+        .findProperty(getKey(table))
+        .map(value -> VersionedProperty.decode(value, DroppedRecords.class));
   }
 
   private static String getKey(TableDefinition table) {

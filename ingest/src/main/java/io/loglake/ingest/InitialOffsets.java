@@ -1,6 +1,5 @@
 package io.loglake.ingest;
 
-import io.loglake.catalog.Catalog;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
@@ -30,16 +29,15 @@ record InitialOffsets(
   }
 
   /** Ignores the value of a table with the same name and another topic. */
-  static @Nullable InitialOffsets findOffsets(Catalog catalog, TableDefinition table) {
-    return openProperty(catalog, table).read().value() instanceof InitialOffsets initial
-            && (initial.topicName == null
-                || initial.topicName.equals(SourceTopics.getTopicName(table)))
-        ? initial
-        : null;
-  }
-
-  static VersionedProperty<InitialOffsets> openProperty(Catalog catalog, TableDefinition table) {
-    return new VersionedProperty<>(catalog, getKey(table), InitialOffsets.class);
+  static @Nullable InitialOffsets findOffsets(DefinitionBatch batch, TableDefinition table) {
+    return batch
+        .findProperty(getKey(table))
+        .map(value -> VersionedProperty.decode(value, InitialOffsets.class))
+        .filter(
+            initial ->
+                initial.topicName == null
+                    || initial.topicName.equals(SourceTopics.getTopicName(table)))
+        .orElse(null);
   }
 
   static void addToBatch(

@@ -1,6 +1,10 @@
 package io.loglake.ingest;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
+import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
@@ -17,86 +21,109 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotId the snapshot from which the value was derived
  */
 public record ReplacedPositions(long snapshotId, Map<Integer, SourcePosition> positions) {
+  private static final String INHERITED_KEY_PREFIX = "ingest/inherited_positions/";
+
   /**
-   * Returns no positions unless {@code table}, or a dropped table of its name, has left the topic
-   * {@code topicId}.
+   * Returns no positions unless {@code table}, or a dropped table of its first name, has left the
+   * topic {@code topicId}.
    */
   public static Map<Integer, SourcePosition> findPositions(
       Catalog catalog, TableDefinition table, String topicId) {
+    try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
+      return findPositions(
+          catalog,
+          table,
+          InheritedStart.readStart(snapshot.createValidationBatch(), table),
+          topicId);
+    }
+  }
+
+  private static Map<Integer, SourcePosition> findPositions(
+      Catalog catalog, TableDefinition table, InheritedStart start, String topicId) {
     return readValues(catalog, getKeyPrefix(table.tableId(), topicId))
         .max(Comparator.comparingLong(ReplacedPositions::snapshotId))
         .map(ReplacedPositions::positions)
-        .orElseGet(() -> findInheritedPositions(catalog, table, topicId));
+        .orElseGet(() -> findInheritedPositions(catalog, table, start, topicId));
   }
 
   /**
-   * Stores where the next table with the name of {@code table} continues in each topic other than
-   * {@code currentTopicId}, which {@link DroppedRecords} covers.
+   * Returns where the successor of {@code table} continues in each topic that LogLake created,
+   * other than {@code currentTopicId}, which {@link DroppedRecords} covers.
    */
-  static void storeInheritedPositions(
-      Catalog catalog, long snapshotId, TableSnapshot table, @Nullable String currentTopicId) {
+  static Map<String, Map<Integer, SourcePosition>> listSuccessorPositions(
+      Catalog catalog, TableSnapshot table, InheritedStart start, @Nullable String currentTopicId) {
     TableDefinition definition = table.getDefinition();
     Map<String, Map<Integer, SourcePosition>> positionsByTopicId = new HashMap<>();
-    Stream.concat(
-            Stream.ofNullable(DroppedRecords.openProperty(catalog, definition).read().value())
-                .map(DroppedRecords::topicId),
+    Streams.concat(
+            Stream.ofNullable(start.droppedRecords()).map(DroppedRecords::topicId),
+            start.positionsByTopicId().keySet().stream(),
             readValues(catalog, getKeyPrefix(definition.tableId()))
-                .map(ReplacedPositions::findTopicId))
+                .map(replaced -> findTopicId(replaced.positions())))
         .forEach(
             topicId ->
-                positionsByTopicId.put(topicId, findPositions(catalog, definition, topicId)));
-    var current = new ReplacedPositions(snapshotId, table.getSourcePositions());
-    if (!current.positions().isEmpty()) {
-      positionsByTopicId.put(current.findTopicId(), current.positions());
+                positionsByTopicId.put(
+                    topicId, findPositions(catalog, definition, start, topicId)));
+    if (!table.getSourcePositions().isEmpty()) {
+      positionsByTopicId.put(findTopicId(table.getSourcePositions()), table.getSourcePositions());
     }
-    positionsByTopicId.forEach(
-        (topicId, positions) -> {
-          if (!topicId.equals(currentTopicId)
-              && !positions.isEmpty()
-              && new TopicOwnership(catalog)
-                  .isOwned(SourceTopics.getTopicName(definition), topicId)) {
-            var property = openInheritedProperty(catalog, definition, topicId);
-            property.compareAndSet(
-                property.read().version(), new ReplacedPositions(snapshotId, positions));
-          }
-        });
+    return Maps.filterEntries(
+        positionsByTopicId,
+        entry ->
+            !entry.getKey().equals(currentTopicId)
+                && !entry.getValue().isEmpty()
+                && new TopicOwnership(catalog)
+                    .isOwned(SourceTopics.getTopicName(definition), entry.getKey()));
+  }
+
+  /** Returns, by topic id, what {@link #addInheritedPositions} stored for {@code tableName}. */
+  static Map<String, Map<Integer, SourcePosition>> listInheritedPositions(
+      DefinitionBatch batch, String tableName) {
+    Map<String, Map<Integer, SourcePosition>> positionsByTopicId = new HashMap<>();
+    batch
+        .findProperties(INHERITED_KEY_PREFIX)
+        .forEach(
+            (key, value) -> {
+              int separatorIndex = key.indexOf('/', INHERITED_KEY_PREFIX.length());
+              if (key.substring(separatorIndex + 1).equals(tableName)) {
+                positionsByTopicId.put(
+                    key.substring(INHERITED_KEY_PREFIX.length(), separatorIndex),
+                    VersionedProperty.decode(value, ReplacedPositions.class).positions());
+              }
+            });
+    return positionsByTopicId;
+  }
+
+  /** Stores this value for the next table named {@code tableName}. */
+  void addInheritedPositions(DefinitionBatch batch, String topicId, String tableName) {
+    batch.setProperty(
+        INHERITED_KEY_PREFIX + topicId + "/" + tableName, VersionedProperty.encode(this));
   }
 
   /** {@code positions} must not be empty. */
   public void storePositions(Catalog catalog, long tableId) {
     var property =
         new VersionedProperty<>(
-            catalog, getKeyPrefix(tableId, findTopicId()) + snapshotId, ReplacedPositions.class);
+            catalog,
+            getKeyPrefix(tableId, findTopicId(positions)) + snapshotId,
+            ReplacedPositions.class);
     property.compareAndSet(property.read().version(), this);
   }
 
-  private String findTopicId() {
+  private static String findTopicId(Map<Integer, SourcePosition> positions) {
     return positions.values().iterator().next().topicId();
   }
 
   private static Map<Integer, SourcePosition> findInheritedPositions(
-      Catalog catalog, TableDefinition table, String topicId) {
+      Catalog catalog, TableDefinition table, InheritedStart start, String topicId) {
     if (TableOptions.parse(table).start() != null) {
       return Map.of();
     }
-    Map<Integer, SourcePosition> positions = new HashMap<>();
-    if (openInheritedProperty(catalog, table, topicId).read().value()
-        instanceof ReplacedPositions inherited) {
-      positions.putAll(inherited.positions());
-    }
-    if (DroppedRecords.openProperty(catalog, table).read().value() instanceof DroppedRecords dropped
-        && dropped.topicId().equals(topicId)) {
+    Map<Integer, SourcePosition> positions =
+        new HashMap<>(start.positionsByTopicId().getOrDefault(topicId, Map.of()));
+    if (start.findDroppedRecords(topicId) instanceof DroppedRecords dropped) {
       positions.putAll(dropped.getStartPositions(catalog, table));
     }
     return positions;
-  }
-
-  private static VersionedProperty<ReplacedPositions> openInheritedProperty(
-      Catalog catalog, TableDefinition table, String topicId) {
-    return new VersionedProperty<>(
-        catalog,
-        "ingest/inherited_positions/" + topicId + "/" + table.name(),
-        ReplacedPositions.class);
   }
 
   private static Stream<ReplacedPositions> readValues(Catalog catalog, String keyPrefix) {

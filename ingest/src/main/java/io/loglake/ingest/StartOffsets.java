@@ -234,8 +234,7 @@ final class StartOffsets {
         topic, topics.getOffsets().listUncommittedOffsets(topic, specification, OFFSET_TIMEOUT));
   }
 
-  private static List<Long> requireAllOffsets(
-      SourceTopics.Topic topic, Map<Integer, Long> offsets) {
+  static List<Long> requireAllOffsets(SourceTopics.Topic topic, Map<Integer, Long> offsets) {
     if (offsets.size() != topic.partitionCount()) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,

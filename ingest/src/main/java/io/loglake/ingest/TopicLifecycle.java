@@ -14,6 +14,7 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -122,15 +123,15 @@ public final class TopicLifecycle {
         && !table.options().containsKey(TableOptions.KAFKA_TOPIC)) {
       requireUnsharedTopic(table, batch);
     }
-    if (wasRenamed && options.start() == null && hasForeignDroppedRecords(table, topic, batch)) {
+    if (wasRenamed && options.start() == null && hasRecordsOfFailedDrop(table, topic, batch)) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE,
           "Table %s needs the option kafka_start, because the table that was renamed from %s has read topic %s and was named in a DROP TABLE. Use 'earliest' to read that table's records again, or 'latest' to skip them"
               .formatted(table.name(), table.name(), topic.name()));
     }
     if (options.start() == null
-        && (hasRecordsOfUnknownTable(topic, wasRenamed)
-            || hasRecordsOfIncompleteDrop(table, topic))) {
+        && (hasRecordsOfUnknownTable(topic, wasRenamed, batch)
+            || hasRecordsOfIncompleteDrop(table, topic, batch))) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE,
           "Topic %s holds records that may belong to a dropped table. To read them, add the table option kafka_start = 'earliest'; otherwise use 'latest', choose another kafka_topic or delete the topic"
@@ -158,92 +159,34 @@ public final class TopicLifecycle {
     }
   }
 
-  /**
-   * Keeps the start offsets of {@code table}, which are stored under its name until it has
-   * positions, when {@code batch} renames it.
-   */
+  /** Keeps the start of {@code table} when {@code batch} renames it. */
   public void prepareRename(TableDefinition table, String newName, DefinitionBatch batch) {
-    TableOptions options = TableOptions.parse(table);
-    if (!options.hasTopic()) {
+    if (!TableOptions.parse(table).hasTopic()) {
       return;
     }
     TableDefinition renamed = TableDefinitions.renameTable(table, newName);
-    if (options.start() == null
-        && (Stream.of(table, renamed)
-                .anyMatch(
-                    named -> DroppedRecords.openProperty(catalog, named).read().value() != null)
-            || hasPendingDroppedRecords(table, renamed, batch))) {
-      requireStartPositions(table);
-    }
+    InheritedStart.storeUnderTableId(batch, table);
     InitialOffsets.moveToNewName(table, renamed, batch);
     batch.setProperty(getRenameKey(table), newName);
+    batch.setProperty(getRenameKey(renamed), null);
   }
 
   /**
-   * Returns whether a DROP TABLE of {@code batch}, before or after the rename, stores {@link
-   * DroppedRecords} under the name of {@code table} or {@code renamed}.
+   * Returns whether an earlier version stored {@link DroppedRecords} under the name of {@code
+   * table} for a table that still exists, or that was dropped under another name.
    */
-  private boolean hasPendingDroppedRecords(
-      TableDefinition table, TableDefinition renamed, DefinitionBatch batch) {
-    // A drop writes the property of its committed name outside the batch, so a batch that read
-    // that property would conflict at every attempt.
-    if (batch.findTable(table.tableId()).isEmpty()) {
-      return false;
-    }
-    String topicName = SourceTopics.getTopicName(table);
-    return dropsCommittedName(table, batch) || dropsCommittedName(renamed, batch)
-        ? topics.findConfirmedTopic(topicName).filter(topics::isOwnedTopic).isPresent()
-        : Stream.of(table, renamed).anyMatch(named -> DroppedRecords.hasProperty(batch, named));
-  }
-
-  /**
-   * Returns whether {@code batch} drops a committed table with the name and topic of {@code table}.
-   */
-  private boolean dropsCommittedName(TableDefinition table, DefinitionBatch batch) {
-    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      return snapshot.getTables().stream()
-          .map(TableSnapshot::getDefinition)
-          .anyMatch(
-              other ->
-                  other.name().equals(table.name())
-                      && SourceTopics.getTopicName(other).equals(SourceTopics.getTopicName(table))
-                      && batch.findTable(other.tableId()).isEmpty());
-    }
-  }
-
-  /**
-   * Returns whether the {@link DroppedRecords} under the name of {@code table} belong to a renamed
-   * table: one that {@code batch} drops under its new name, or one whose DROP TABLE failed.
-   */
-  private boolean hasForeignDroppedRecords(
+  private boolean hasRecordsOfFailedDrop(
       TableDefinition table, SourceTopics.Topic topic, DefinitionBatch batch) {
-    return topics.isOwnedTopic(topic)
-        && (dropsCommittedName(table, batch)
-            || (DroppedRecords.openProperty(catalog, table).read().value()
-                    instanceof DroppedRecords dropped
-                && dropped.topicId().equals(topic.topicId())
-                && batch.findTable(dropped.tableId()).isPresent()));
-  }
-
-  private void requireStartPositions(TableDefinition table) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      TableSnapshot committed =
-          snapshot
-              .findTable(table.tableId())
-              .orElseThrow(
-                  () ->
-                      new LogLakeException(
-                          ErrorCode.FEATURE_NOT_SUPPORTED,
-                          "Table %s needs the option kafka_start to be renamed in the transaction that creates it, because a dropped table of its old or new name has read its topic"
-                              .formatted(table.name())));
-      SourceTopics.Topic topic = topics.getOrCreateTopic(table);
-      if (committed.getSourcePositions().size() < topic.partitionCount()
-          && !commitStartOffsets(committed, topic)) {
-        throw new LogLakeException(
-            ErrorCode.UNAVAILABLE,
-            "Table %s has no start offset in some partitions of topic %s yet; retry"
-                .formatted(table.name(), topic.name()));
-      }
+      return DroppedRecords.findUnconfirmedRecords(batch, table)
+          .filter(dropped -> dropped.topicId().equals(topic.topicId()))
+          .map(DroppedRecords::tableId)
+          .filter(
+              tableId ->
+                  snapshot.findTable(tableId).isPresent()
+                      || Collections.frequency(DroppedRecords.listTableIds(batch, topic), tableId)
+                          > 1)
+          .isPresent();
     }
   }
 
@@ -256,20 +199,29 @@ public final class TopicLifecycle {
    * Detects a DROP TABLE that stored no {@link DroppedRecords}, as in earlier versions, or stored
    * them under the table's new name.
    */
-  private boolean hasRecordsOfUnknownTable(SourceTopics.Topic topic, boolean wasRenamed) {
-    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      return topics.isOwnedTopic(topic)
-          && (wasRenamed || !DroppedRecords.hasDroppedTable(catalog, topic))
-          && snapshot.getTables().stream()
-              .noneMatch(
-                  table -> SourceTopics.getTopicName(table.getDefinition()).equals(topic.name()))
-          && topics
-              .getOffsets()
-              .listOffsets(topic, OffsetSpec.latest(), FAILOVER_TIMEOUT)
-              .values()
-              .stream()
-              .anyMatch(offset -> offset > 0);
+  private boolean hasRecordsOfUnknownTable(
+      SourceTopics.Topic topic, boolean wasRenamed, DefinitionBatch batch) {
+    if (!topics.isOwnedTopic(topic)) {
+      return false;
     }
+    List<Long> droppedTableIds = DroppedRecords.listTableIds(batch, topic);
+    if (!wasRenamed && !droppedTableIds.isEmpty()) {
+      return false;
+    }
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      // The snapshot still has the tables that earlier statements of the batch drop.
+      if (snapshot.getTables().stream()
+          .map(TableSnapshot::getDefinition)
+          .filter(table -> SourceTopics.getTopicName(table).equals(topic.name()))
+          .map(TableDefinition::tableId)
+          .anyMatch(id -> !droppedTableIds.contains(id) || batch.findTable(id).isPresent())) {
+        return false;
+      }
+    }
+    return StartOffsets.requireAllOffsets(
+            topic, topics.getOffsets().listOffsets(topic, OffsetSpec.latest(), FAILOVER_TIMEOUT))
+        .stream()
+        .anyMatch(offset -> offset > 0);
   }
 
   /** A renamed table keeps the topic of its first name, which is also the new table's default. */
@@ -292,11 +244,11 @@ public final class TopicLifecycle {
   }
 
   /** Detects unsaved records that may be older than a DROP TABLE that did not reach Kafka. */
-  private boolean hasRecordsOfIncompleteDrop(TableDefinition table, SourceTopics.Topic topic) {
-    if (!(DroppedRecords.openProperty(catalog, table).read().value()
-            instanceof DroppedRecords dropped
-        && dropped.lacksEndOffsets()
-        && dropped.topicId().equals(topic.topicId()))) {
+  private boolean hasRecordsOfIncompleteDrop(
+      TableDefinition table, SourceTopics.Topic topic, DefinitionBatch batch) {
+    DroppedRecords dropped =
+        InheritedStart.readStart(batch, table).findDroppedRecords(topic.topicId());
+    if (dropped == null || !dropped.lacksEndOffsets()) {
       return false;
     }
     Map<Integer, Long> startOffsets = dropped.getStartOffsets(catalog, table);
@@ -311,7 +263,8 @@ public final class TopicLifecycle {
       SourceTopics.Topic topic,
       DefinitionBatch batch,
       Consumer<String> noticeConsumer) {
-    Optional<Map<Integer, Long>> requiredOffsets = findRequiredStartOffsets(table, topic);
+    Optional<Map<Integer, Long>> requiredOffsets =
+        findRequiredStartOffsets(table, topic, InheritedStart.readStart(batch, table));
     Map<Integer, Long> earliestOffsets =
         topics.getOffsets().listOffsets(topic, OffsetSpec.earliest(), FAILOVER_TIMEOUT);
     InitialOffsets.addToBatch(
@@ -354,26 +307,35 @@ public final class TopicLifecycle {
    */
   public boolean commitStartOffsets(TableSnapshot table, SourceTopics.Topic topic) {
     Map<Integer, SourcePosition> positions = table.getSourcePositions();
-    // Positions in the topic of CREATE TABLE stop a table whose topic was replaced since.
-    InitialOffsets initial =
-        positions.isEmpty() ? InitialOffsets.findOffsets(catalog, table.getDefinition()) : null;
+    TableDefinition definition;
+    InitialOffsets initial;
+    InheritedStart inherited;
+    // The name and what is stored under it are from one snapshot, because a rename changes both.
+    try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
+      DefinitionBatch definitions = snapshot.createValidationBatch();
+      definition = definitions.findTable(table.getDefinition().tableId()).orElse(null);
+      if (definition == null) {
+        return true;
+      }
+      // Positions in the topic of CREATE TABLE stop a table whose topic was replaced since.
+      initial = positions.isEmpty() ? InitialOffsets.findOffsets(definitions, definition) : null;
+      inherited = InheritedStart.readStart(definitions, definition);
+    }
     String topicId = initial != null ? initial.topicId() : topic.topicId();
     var initialTopic = new SourceTopics.Topic(topic.name(), topicId, topic.partitionCount());
     Optional<Map<Integer, Long>> requiredOffsets =
-        findRequiredStartOffsets(table.getDefinition(), initialTopic);
+        findRequiredStartOffsets(definition, initialTopic, inherited);
     Map<Integer, Long> offsets = requiredOffsets.orElse(Map.of());
     if (requiredOffsets.isEmpty() && positions.isEmpty()) {
-      offsets = findEarliestOffsets(table.getDefinition(), initialTopic);
+      offsets = findEarliestOffsets(initial, initialTopic);
       if (offsets == null) {
         return false;
       }
     }
     Map<Integer, SourcePosition> inheritedPositions =
         requiredOffsets.isPresent()
-                && DroppedRecords.openProperty(catalog, table.getDefinition()).read().value()
-                    instanceof DroppedRecords dropped
-                && dropped.topicId().equals(topicId)
-            ? dropped.getStartPositions(catalog, table.getDefinition())
+                && inherited.findDroppedRecords(topicId) instanceof DroppedRecords dropped
+            ? dropped.getStartPositions(catalog, definition)
             : Optional.ofNullable(initial).map(InitialOffsets::positions).orElse(Map.of());
     Map<Integer, SourcePosition> startPositions = new HashMap<>();
     for (int partition = 0; partition < topic.partitionCount(); partition++) {
@@ -403,17 +365,15 @@ public final class TopicLifecycle {
     if (!startPositions.isEmpty()) {
       startPositions.putAll(
           new PositionFingerprints(topics, topic).completePositions(startPositions));
-      catalog.resetSourcePositions(table.getDefinition().tableId(), Map.of(), startPositions);
+      catalog.resetSourcePositions(definition.tableId(), Map.of(), startPositions);
     }
     return !hasUnreachablePartition;
   }
 
   /** Returns null if a partition has no reachable leader. */
   private @Nullable Map<Integer, Long> findEarliestOffsets(
-      TableDefinition table, SourceTopics.Topic topic) {
-    if (InitialOffsets.findOffsets(catalog, table) instanceof InitialOffsets initial
-        && !initial.offsetsByPartition().isEmpty()
-        && initial.topicId().equals(topic.topicId())) {
+      @Nullable InitialOffsets initial, SourceTopics.Topic topic) {
+    if (initial != null && !initial.offsetsByPartition().isEmpty()) {
       return initial.offsetsByPartition();
     }
     Map<Integer, Long> offsets =
@@ -426,13 +386,12 @@ public final class TopicLifecycle {
    * The result is empty if the table starts at whichever offsets are the earliest.
    */
   private Optional<Map<Integer, Long>> findRequiredStartOffsets(
-      TableDefinition table, SourceTopics.Topic topic) {
+      TableDefinition table, SourceTopics.Topic topic, InheritedStart inherited) {
     if (TableOptions.parse(table).start() != null || !topics.isOwnedTopic(topic)) {
       return Optional.empty();
     }
-    DroppedRecords dropped = DroppedRecords.openProperty(catalog, table).read().value();
     return Optional.of(
-        dropped != null && dropped.topicId().equals(topic.topicId())
+        inherited.findDroppedRecords(topic.topicId()) instanceof DroppedRecords dropped
             ? dropped.getStartOffsets(catalog, table)
             : Map.of());
   }
@@ -452,45 +411,24 @@ public final class TopicLifecycle {
     }
   }
 
-  /** Stores the {@link DroppedRecords} of {@code table}. */
-  public void prepareDrop(TableSnapshot table) {
-    while (SourceTopics.hasTopic(table) && !tryPrepareDrop(table)) {
-      LOG.info(
-          "Reading the end offsets again after a concurrent DROP TABLE {}",
-          table.getDefinition().name());
-    }
-  }
-
   /**
-   * Like {@link #prepareDrop(TableSnapshot)}, for a table that {@code batch} drops as {@code
-   * dropped}. If the batch has renamed it, it also stores the records under the last name.
+   * Adds the {@link DroppedRecords} of {@code table} to {@code batch}, which drops it as {@code
+   * definition}. That has another name if the batch has renamed the table.
    */
-  public void prepareDrop(TableSnapshot table, TableDefinition dropped, DefinitionBatch batch) {
-    prepareDrop(table);
-    TableDefinition committed = table.getDefinition();
-    if (committed.name().equals(dropped.name())) {
+  public void prepareDrop(TableSnapshot table, TableDefinition definition, DefinitionBatch batch) {
+    if (!SourceTopics.hasTopic(table)) {
       return;
     }
-    // The drop of such a table stores the same offsets, and would conflict with the batch.
-    if (!dropsCommittedName(dropped, batch)) {
-      DroppedRecords.copyToNewName(catalog, committed, dropped, batch);
-    }
-  }
-
-  /** Reads the properties before Kafka, so that a slow statement cannot replace newer offsets. */
-  private boolean tryPrepareDrop(TableSnapshot table) {
-    TableDefinition definition = table.getDefinition();
-    VersionedProperty<DroppedRecords> property = DroppedRecords.openProperty(catalog, definition);
-    VersionedProperty.Entry<DroppedRecords> previous = property.read();
-    var initialEntry = InitialOffsets.openProperty(catalog, definition).read();
+    InheritedStart inherited = InheritedStart.readStart(batch, definition);
+    InitialOffsets initial = InitialOffsets.findOffsets(batch, definition);
+    InitialOffsets.addToBatch(definition, batch, null);
+    // Earlier versions kept the key when another table was renamed to this name.
+    batch.setProperty(getRenameKey(definition), null);
     String topicId =
         table.getSourcePositions().values().stream()
             .findAny()
             .map(SourcePosition::topicId)
-            .or(
-                () ->
-                    Optional.ofNullable(InitialOffsets.findOffsets(catalog, definition))
-                        .map(InitialOffsets::topicId))
+            .or(() -> Optional.ofNullable(initial).map(InitialOffsets::topicId))
             .orElse(null);
     Map<Integer, SourcePosition> endPositions = new HashMap<>();
     boolean lacksEndOffsets = true;
@@ -523,15 +461,17 @@ public final class TopicLifecycle {
     Map<Integer, Long> endOffsets =
         new HashMap<>(Maps.transformValues(endPositions, SourcePosition::nextOffset));
     Map<Integer, Long> observedOffsets = new HashMap<>();
-    boolean hasPositions;
     try (CatalogSnapshot latest = catalog.openLatestSnapshot()) {
       TableSnapshot current = latest.findTable(definition.tableId()).orElse(null);
       if (current == null) {
-        // A concurrent DROP TABLE has committed, so endOffsets may cover the next table's records.
-        return true;
+        // A concurrent DROP TABLE has committed, so the batch will be refused.
+        return;
       }
-      ReplacedPositions.storeInheritedPositions(catalog, latest.getSnapshotId(), current, topicId);
-      hasPositions = !current.getSourcePositions().isEmpty();
+      ReplacedPositions.listSuccessorPositions(catalog, current, inherited, topicId)
+          .forEach(
+              (replacedTopicId, positions) ->
+                  new ReplacedPositions(latest.getSnapshotId(), positions)
+                      .addInheritedPositions(batch, replacedTopicId, definition.name()));
       Set<Integer> stoppedPartitions = StoppedPartition.findAll(catalog, current).keySet();
       for (var position : current.getSourcePositions().entrySet()) {
         int partition = position.getKey();
@@ -547,35 +487,24 @@ public final class TopicLifecycle {
         }
       }
     }
-    // A table without positions needs its initial offsets if the drop fails.
-    if (initialEntry.value() != null && hasPositions) {
-      InitialOffsets.openProperty(catalog, definition).compareAndSet(initialEntry.version(), null);
-    }
     if (topicId == null
         || !new TopicOwnership(catalog).isOwned(SourceTopics.getTopicName(definition), topicId)) {
-      return true;
+      return;
     }
-    Map<Integer, Long> startOffsets = null;
-    Map<Integer, SourcePosition> startPositions = Map.of();
-    if (previous.value() instanceof DroppedRecords earlier && earlier.topicId().equals(topicId)) {
-      startOffsets = earlier.getStartOffsets(catalog, definition);
-      (earlier.tableId() == definition.tableId() ? earlier.endOffsets() : startOffsets)
-          .forEach(endOffsets::putIfAbsent);
-      startPositions = earlier.getStartPositions(catalog, definition);
-      (earlier.tableId() == definition.tableId() ? earlier.endPositions() : startPositions)
-          .forEach(endPositions::putIfAbsent);
+    if (inherited.findDroppedRecords(topicId) instanceof DroppedRecords earlier) {
+      earlier.getStartOffsets(catalog, definition).forEach(endOffsets::putIfAbsent);
+      earlier.getStartPositions(catalog, definition).forEach(endPositions::putIfAbsent);
     }
-    return property.compareAndSet(
-        previous.version(),
-        new DroppedRecords(
+    new DroppedRecords(
             definition.tableId(),
             topicId,
             endOffsets,
-            startOffsets,
+            null,
             observedOffsets,
             endPositions,
-            startPositions,
+            Map.of(),
             lacksEndOffsets,
-            null));
+            table.getDefinition().name())
+        .addToBatch(batch, definition);
   }
 }

@@ -99,43 +99,65 @@ class SourceTopicTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void refusesToRenameANewTableToANameOfADroppedTable(boolean dropsFirst) throws SQLException {
+  void keepsTheStartOfANewTableThatTakesANameOfADroppedTable(boolean dropsFirst)
+      throws SQLException {
     String name = "swapped_" + dropsFirst;
     cluster.execute("CREATE TABLE " + name + " (id BIGINT) WITH (kafka_partitions = '1')");
     cluster.produce(name, List.of("{\"id\":1}"));
     String swap =
-        "CREATE TABLE %1$s_new (id BIGINT) WITH (kafka_topic = '%1$s'%2$s);"
+        "CREATE TABLE %1$s_new (id BIGINT) WITH (kafka_topic = '%1$s');"
             + "ALTER TABLE %1$s RENAME TO %1$s_old;"
             + (dropsFirst
                 ? "DROP TABLE %1$s_old; ALTER TABLE %1$s_new RENAME TO %1$s_old"
                 : "ALTER TABLE %1$s_new RENAME TO %1$s; DROP TABLE %1$s_old");
 
-    assertRefused(swap.formatted(name, ""), "needs the option kafka_start");
+    cluster.execute(swap.formatted(name));
 
-    cluster.execute(swap.formatted(name, ", kafka_start = 'earliest'"));
-    assertFinalIds(dropsFirst ? name + "_old" : name, "1");
+    cluster.produce(name, List.of("{\"id\":2}"));
+    assertFinalIds(dropsFirst ? name + "_old" : name, "1", "2");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void requiresAStartUnderTheOldNameOfATableWithADrop(boolean hasDropFailed) throws SQLException {
+  void readsAllRecordsUnderTheOldNameOfATableWithADrop(boolean hasDropFailed) throws SQLException {
     String name = "rebuilt_" + hasDropFailed;
     cluster.execute("CREATE TABLE " + name + " (id BIGINT) WITH (kafka_partitions = '1')");
     cluster.produce(name, List.of("{\"id\":1}"));
     if (hasDropFailed) {
       assertRefused(
-          "CREATE TABLE %1$s_new (id BIGINT) WITH (kafka_topic = '%1$s'); DROP TABLE %1$s; ALTER TABLE %1$s_new RENAME TO %1$s"
+          "DROP TABLE %s; CREATE TABLE no_topic (id BIGINT) WITH (kafka_start = '0:1')"
               .formatted(name),
-          "needs the option kafka_start");
+          "does not exist");
     }
-    String rebuild =
-        "ALTER TABLE %1$s RENAME TO %1$s_old; CREATE TABLE %1$s (id BIGINT) WITH (kafka_topic = '%1$s'%2$s)"
-            + (hasDropFailed ? "" : "; DROP TABLE %1$s_old");
 
-    assertRefused(rebuild.formatted(name, ""), "needs the option kafka_start");
+    cluster.execute(
+        "ALTER TABLE %1$s RENAME TO %1$s_old; CREATE TABLE %1$s (id BIGINT) WITH (kafka_topic = '%1$s'); DROP TABLE %1$s_old"
+            .formatted(name));
 
-    cluster.execute(rebuild.formatted(name, ", kafka_start = 'earliest'"));
-    assertFinalIds(name, "1");
+    cluster.produce(name, List.of("{\"id\":2}"));
+    assertFinalIds(name, "1", "2");
+  }
+
+  @Test
+  void refusesTheRecordsOfATableThatItsTransactionRenamedAndDropped() throws SQLException {
+    cluster.execute("CREATE TABLE revived (id BIGINT) WITH (kafka_partitions = '1')");
+    cluster.produce("revived", List.of("{\"id\":1}"));
+
+    assertRefused(
+        "ALTER TABLE revived RENAME TO revived_old; DROP TABLE revived_old;"
+            + " CREATE TABLE revived (id BIGINT) WITH (kafka_topic = 'revived')",
+        "may belong to a dropped table");
+  }
+
+  @Test
+  @ExpectedFailure(value = "OP6", message = "not to contain")
+  void leavesNoTopicOfAFailedTransaction() {
+    assertRefused(
+        "CREATE TABLE abandoned (id BIGINT) WITH (kafka_partitions = '1');"
+            + " CREATE TABLE no_topic (id BIGINT) WITH (kafka_start = '0:1')",
+        "does not exist");
+
+    assertThat(Futures.await(kafka.listTopics().names())).doesNotContain("abandoned");
   }
 
   @ParameterizedTest
@@ -183,7 +205,6 @@ class SourceTopicTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N577", message = "cannot start at offset 0")
   void startsAfterATableThatItsTransactionRenamedAndDroppedOnATrimmedTopic() throws SQLException {
     cluster.execute("CREATE TABLE moved (id BIGINT) WITH (kafka_partitions = '1')");
     cluster.produce("moved", List.of("{\"id\":1}", "{\"id\":2}"));
@@ -199,7 +220,6 @@ class SourceTopicTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N585", message = "needs the option kafka_start")
   void replacesATableThatAnEarlierSwapRenamed() throws SQLException {
     cluster.execute("CREATE TABLE reused (id BIGINT) WITH (kafka_partitions = '1')");
     cluster.execute("CREATE TABLE reused_new (id BIGINT) WITH (kafka_topic = 'reused')");

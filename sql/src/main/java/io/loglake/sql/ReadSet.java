@@ -25,6 +25,9 @@ final class ReadSet {
   /** What each name stood for when IF EXISTS or IF NOT EXISTS skipped a statement on it. */
   private final Map<String, String> skippedTargetsByName = new HashMap<>();
 
+  /** The names that a query only required to be tables. */
+  private final Set<String> requiredTableNames = new HashSet<>();
+
   private final Set<String> userNames = new HashSet<>();
   private boolean hasListedUsers;
   private boolean hasListedRelations;
@@ -63,6 +66,11 @@ final class ReadSet {
     tableIdsByName.putIfAbsent(table.name(), table.tableId());
   }
 
+  /** Records a read that depends only on the existence of a table named {@code name}. */
+  void addTableName(String name) {
+    requiredTableNames.add(name);
+  }
+
   /** Records a read of the table's rows that does not use its name. */
   void addTableId(long tableId) {
     tableIds.add(tableId);
@@ -78,6 +86,7 @@ final class ReadSet {
     hasListedRelations |= later.hasListedRelations;
     hasReadRejectedRecords |= later.hasReadRejectedRecords;
     tableIds.addAll(later.tableIds);
+    requiredTableNames.addAll(later.requiredTableNames);
     later.tableIdsByName.forEach(tableIdsByName::putIfAbsent);
     later.viewsById.forEach(viewsById::putIfAbsent);
   }
@@ -137,8 +146,8 @@ final class ReadSet {
   }
 
   /**
-   * Throws if a view or a skipped statement's target has changed. {@code batch} must have none of
-   * the transaction's DDL.
+   * Throws if a view or a skipped statement's target has changed, or a required table is gone.
+   * {@code batch} must have none of the transaction's DDL.
    */
   void checkSameDefinitions(DefinitionBatch batch) {
     skippedTargetsByName.forEach(
@@ -147,6 +156,11 @@ final class ReadSet {
             throw PendingChanges.createConcurrentDdlError(name);
           }
         });
+    for (String name : requiredTableNames) {
+      if (batch.findTable(name).isEmpty()) {
+        throw PendingChanges.createConcurrentDdlError(name);
+      }
+    }
     for (ViewDefinition view : viewsById.values()) {
       if (!ViewDirectory.findView(batch, view.name()).equals(Optional.of(view))) {
         throw PendingChanges.createConcurrentDdlError(view.name());

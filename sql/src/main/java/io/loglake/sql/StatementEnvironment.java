@@ -175,6 +175,17 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   }
 
   @Override
+  public void requireTable(String name) {
+    if (getSnapshot().findTable(name).isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+    }
+    if (pinnedSnapshotId.isEmpty()) {
+      reads.addTableName(name);
+    }
+  }
+
+  @Override
   public Optional<ViewDefinition> findView(String name) {
     transaction.checkViewRead(name);
     Optional<ViewDefinition> view = ViewDirectory.findView(getDefinitionSnapshot(), name);

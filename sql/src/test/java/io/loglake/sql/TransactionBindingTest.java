@@ -16,6 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction binds its names against one snapshot, while another session changes them. */
 final class TransactionBindingTest {
@@ -160,7 +161,6 @@ final class TransactionBindingTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N580", message = "retry")
   void commitsAfterNamingOneTableInCurrentSnapshotIdBesideDdlOfAnother() {
     executeScript(
         session,
@@ -169,6 +169,17 @@ final class TransactionBindingTest {
 
     assertThat(session.prepareStatement("COMMIT", List.of()).execute(List.of()).command())
         .isEqualTo("COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE u", "ALTER TABLE u RENAME TO renamed"})
+  void failsIfTheTableNamedInCurrentSnapshotIdIsGone(String concurrentSql) {
+    executeScript(
+        session,
+        "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT current_snapshot_id('u'); INSERT INTO t VALUES (1)");
+    fixture.queryRows(concurrentSql);
+
+    assertThatThrownBy(() -> executeScript(session, "COMMIT")).hasMessageContaining("retry");
   }
 
   @Test

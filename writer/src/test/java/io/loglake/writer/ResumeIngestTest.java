@@ -16,7 +16,6 @@ import io.loglake.core.type.DataType;
 import io.loglake.ingest.ReplacedPositions;
 import io.loglake.ingest.StoppedPartition;
 import io.loglake.ingest.TableProperties;
-import io.loglake.ingest.TopicLifecycle;
 import io.loglake.ingest.resume.IngestResumer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -88,8 +87,7 @@ class ResumeIngestTest {
     produceRecords("ahead", 2, 4);
     produceCopies(cluster, "equal", EQUAL_RECORD, 2, PRODUCER_MILLIS + 1);
     names.forEach(name -> produceRecords(name, KEPT_COUNT, SAVED_COUNT));
-    new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(cluster.getTable("recreated"));
-    cluster.catalog.dropTable("recreated");
+    cluster.dropTable("recreated");
     cluster.startWriter("a");
     waitUntil(
         "all rows",

@@ -108,8 +108,7 @@ class ReturningTopicTest {
         cluster.resumeIngest(topics, name, Map.of());
       }
       var lifecycle = new TopicLifecycle(cluster.catalog, topics);
-      lifecycle.prepareDrop(cluster.getTable(name));
-      cluster.catalog.dropTable(name);
+      cluster.dropTable(topics, cluster.getTable(name), () -> {});
       cluster.createTable(name, 1);
       if (startsAtEarliest) {
         cluster.catalog.setTableOptions(name, Map.of("kafka_start", "earliest"));
@@ -223,8 +222,7 @@ class ReturningTopicTest {
   private static void recreateAfterTwoRecords(String name) {
     cluster.createTable(name, 1);
     cluster.produceIds(name, 1, 0, 2);
-    new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(cluster.getTable(name));
-    cluster.catalog.dropTable(name);
+    cluster.dropTable(name);
     cluster.createTable(name, 1);
     var lifecycle = new TopicLifecycle(cluster.catalog, cluster.topics);
     cluster.catalog.changeDefinitions(

@@ -166,8 +166,7 @@ class SourceTopicsTest {
     SourceTopics.Topic topic = waitForTopic("unsaved");
     var lifecycle = new TopicLifecycle(cluster.catalog, cluster.topics);
 
-    lifecycle.prepareDrop(cluster.getTable("unsaved"));
-    cluster.catalog.dropTable("unsaved");
+    cluster.dropTable("unsaved");
     cluster.createTable("unsaved", 1);
 
     waitUntil("a position", () -> lifecycle.commitStartOffsets(cluster.getTable("unsaved"), topic));

@@ -2,6 +2,7 @@ package io.loglake.writer;
 
 import static io.loglake.writer.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.loglake.catalog.Catalog;
@@ -201,7 +202,7 @@ class StartOffsetTest {
         batch -> lifecycle.prepareCreate(table.getDefinition(), batch, _ -> {}));
     cluster.topics.deleteRecords(topic, Map.of(0, 5L));
 
-    lifecycle.prepareDrop(table);
+    prepareFailedDrop(table);
     lifecycle.prepareCreate(
         table.getDefinition(), cluster.catalog.createValidationBatch(), _ -> {});
 
@@ -221,13 +222,12 @@ class StartOffsetTest {
     cluster.stopWriter("a");
 
     try (SourceTopics unreachable = createUnreachableTopics()) {
-      new TopicLifecycle(cluster.catalog, unreachable).prepareDrop(snapshotBeforeWait);
+      cluster.dropTable(unreachable, snapshotBeforeWait, () -> {});
     }
-    cluster.catalog.dropTable("dropped");
     cluster.createTable("dropped", 1);
     cluster.produceIds("dropped", 1, 4, 6);
     // A DROP TABLE that fails before its commit does not move the start.
-    new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(cluster.getTable("dropped"));
+    prepareFailedDrop(cluster.getTable("dropped"));
 
     cluster.startWriter("a");
     cluster.assertIds("dropped", LongStream.range(4, 6));
@@ -240,12 +240,15 @@ class StartOffsetTest {
     cluster.startWriter("a");
     cluster.assertIds("racing", LongStream.range(0, 2));
     var lifecycle = new TopicLifecycle(cluster.catalog, cluster.topics);
-    lifecycle.prepareDrop(cluster.getTable("racing"));
-    cluster.produceIds("racing", 1, 2, 4);
-    cluster.assertIds("racing", LongStream.range(0, 4));
-    cluster.stopWriter("a");
+    cluster.dropTable(
+        cluster.topics,
+        cluster.getTable("racing"),
+        () -> {
+          cluster.produceIds("racing", 1, 2, 4);
+          cluster.assertIds("racing", LongStream.range(0, 4));
+          cluster.stopWriter("a");
+        });
 
-    cluster.catalog.dropTable("racing");
     cluster.createTable("racing", 1);
     lifecycle.commitStartOffsets(
         cluster.getTable("racing"), cluster.topics.findTopic("racing").orElseThrow());
@@ -264,13 +267,15 @@ class StartOffsetTest {
             new TopicLifecycle(cluster.catalog, cluster.topics)
                 .prepareCreate(unreadTable.getDefinition(), batch, _ -> {}));
     try (SourceTopics unreachable = createUnreachableTopics()) {
-      new TopicLifecycle(cluster.catalog, unreachable).prepareDrop(unreadTable);
+      cluster.dropTable(
+          unreachable,
+          unreadTable,
+          () -> {
+            cluster.produceIds("first_rows", 1, 0, 2);
+            cluster.startWriter("a");
+            cluster.assertIds("first_rows", LongStream.range(0, 2));
+          });
     }
-    cluster.produceIds("first_rows", 1, 0, 2);
-    cluster.startWriter("a");
-    cluster.assertIds("first_rows", LongStream.range(0, 2));
-
-    cluster.catalog.dropTable("first_rows");
 
     cluster.createTable("first_rows", 1);
     cluster.produceIds("first_rows", 1, 2, 4);
@@ -282,13 +287,14 @@ class StartOffsetTest {
     cluster.createTable("dropped_twice", 1);
     cluster.produceIds("dropped_twice", 1, 0, 2);
     TableSnapshot droppedTable = cluster.getTable("dropped_twice");
-    var lifecycle = new TopicLifecycle(cluster.catalog, cluster.topics);
-    lifecycle.prepareDrop(droppedTable);
-    cluster.catalog.dropTable("dropped_twice");
+    cluster.dropTable("dropped_twice");
     cluster.createTable("dropped_twice", 1);
     cluster.produceIds("dropped_twice", 1, 2, 4);
 
-    lifecycle.prepareDrop(droppedTable);
+    cluster.catalog.changeDefinitions(
+        batch ->
+            new TopicLifecycle(cluster.catalog, cluster.topics)
+                .prepareDrop(droppedTable, droppedTable.getDefinition(), batch));
 
     cluster.startWriter("a");
     cluster.assertIds("dropped_twice", LongStream.range(2, 4));
@@ -298,23 +304,15 @@ class StartOffsetTest {
   void keepsTheNewerEndOffsetsOfTwoConcurrentDrops() {
     cluster.createTable("slow_drop", 1);
     TableSnapshot table = cluster.getTable("slow_drop");
-    AtomicBoolean isFirstCall = new AtomicBoolean(true);
-    Catalog slowCatalog =
-        WriterTest.intercept(
-            Catalog.class,
-            cluster.catalog,
-            "openLatestSnapshot",
-            (call, _) -> {
-              if (isFirstCall.getAndSet(false)) {
-                cluster.produceIds("slow_drop", 1, 0, 2);
-                new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(table);
-              }
-              return call.call();
-            });
+    Runnable fasterDrop =
+        () -> {
+          cluster.produceIds("slow_drop", 1, 0, 2);
+          cluster.dropTable("slow_drop");
+        };
 
-    new TopicLifecycle(slowCatalog, cluster.topics).prepareDrop(table);
+    assertThatThrownBy(() -> cluster.dropTable(cluster.topics, table, fasterDrop))
+        .hasMessageContaining("does not exist");
 
-    cluster.catalog.dropTable("slow_drop");
     cluster.createTable("slow_drop", 1);
     cluster.produceIds("slow_drop", 1, 2, 4);
     cluster.startWriter("a");
@@ -329,10 +327,9 @@ class StartOffsetTest {
     cluster.produceIds(name, 1, 0, 2);
 
     try (SourceTopics topics = createTopicsWithTimeout(methodName)) {
-      new TopicLifecycle(cluster.catalog, topics).prepareDrop(cluster.getTable(name));
+      cluster.dropTable(topics, cluster.getTable(name), () -> {});
     }
 
-    cluster.catalog.dropTable(name);
     cluster.createTable(name, 1);
     cluster.produceIds(name, 1, 2, 4);
     cluster.startWriter("a");
@@ -412,9 +409,8 @@ class StartOffsetTest {
     cluster.stopWriter("a");
     var expected = cluster.getTable("inherited").getSourcePositions();
 
-    prepareDropWithDeposedLeader("inherited", expected.get(0).leaderEpoch());
+    dropWithDeposedLeader("inherited", expected.get(0).leaderEpoch());
 
-    cluster.catalog.dropTable("inherited");
     cluster.createTable("inherited", 1);
     cluster.startWriter("a");
     waitUntil("a position", () -> !cluster.getTable("inherited").getSourcePositions().isEmpty());
@@ -438,8 +434,7 @@ class StartOffsetTest {
     }
     var lifecycle = new TopicLifecycle(cluster.catalog, cluster.topics);
 
-    lifecycle.prepareDrop(cluster.getTable(name));
-    cluster.catalog.dropTable(name);
+    cluster.dropTable(name);
     cluster.createTable(name, 1);
 
     waitUntil("a position", () -> lifecycle.commitStartOffsets(cluster.getTable(name), topic));
@@ -465,10 +460,9 @@ class StartOffsetTest {
             properties ->
                 WriterTest.intercept(
                     Admin.class, Admin.create(properties), "describeTopics", (_, _) -> missing))) {
-      new TopicLifecycle(cluster.catalog, topics).prepareDrop(cluster.getTable("unknown"));
+      cluster.dropTable(topics, cluster.getTable("unknown"), () -> {});
     }
 
-    cluster.catalog.dropTable("unknown");
     cluster.createTable("unknown", 1);
     cluster.produceIds("unknown", 1, 2, 4);
     cluster.startWriter("a");
@@ -522,25 +516,30 @@ class StartOffsetTest {
                 cluster.catalog.compareAndSetProperty(key, property.version(), null));
     new TopicOwnership(cluster.catalog).beginCreation("pending");
 
-    new TopicLifecycle(cluster.catalog, cluster.topics).prepareDrop(cluster.getTable("pending"));
+    cluster.dropTable("pending");
 
-    assertThat(DroppedRecords.hasDroppedTable(cluster.catalog, topic)).isTrue();
+    assertThat(DroppedRecords.listTableIds(cluster.catalog.createValidationBatch(), topic))
+        .hasSize(1);
   }
 
   /** The topic has 4 records, but the first response is end offset 1 in {@code previousEpoch}. */
   private static void assertDropIgnoresDeposedLeader(String name, int previousEpoch) {
-    prepareDropWithDeposedLeader(name, previousEpoch);
+    dropWithDeposedLeader(name, previousEpoch);
 
-    cluster.catalog.dropTable(name);
     cluster.createTable(name, 1);
     cluster.produceIds(name, 1, 4, 6);
     cluster.startWriter("a");
     cluster.assertIds(name, LongStream.range(4, 6));
   }
 
-  private static void prepareDropWithDeposedLeader(String name, int previousEpoch) {
+  private static void prepareFailedDrop(TableSnapshot table) {
+    new TopicLifecycle(cluster.catalog, cluster.topics)
+        .prepareDrop(table, table.getDefinition(), cluster.catalog.createValidationBatch());
+  }
+
+  private static void dropWithDeposedLeader(String name, int previousEpoch) {
     try (SourceTopics topics = createTopicsWithDeposedLeader(name, previousEpoch, 1)) {
-      new TopicLifecycle(cluster.catalog, topics).prepareDrop(cluster.getTable(name));
+      cluster.dropTable(topics, cluster.getTable(name), () -> {});
     }
   }
 

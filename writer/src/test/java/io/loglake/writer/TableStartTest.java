@@ -79,16 +79,13 @@ class TableStartTest {
     createTable("swapped", ONE_PARTITION);
     cluster.produceIds("swapped", 1, 0, 3);
     createTable("copy", Map.of("kafka_topic", "swapped"));
-    dropTable("swapped");
-    assertThatThrownBy(
-            () ->
-                cluster.catalog.changeDefinitions(
-                    batch -> {
-                      addCreation(batch, "swapped", Map.of());
-                      addRename(batch, "swapped", "successor");
-                    }))
-        .hasMessageContaining("needs the option kafka_start");
-    createTable("swapped", Map.of());
+    cluster.dropTable("swapped");
+    cluster.catalog.changeDefinitions(
+        batch -> {
+          addCreation(batch, "swapped", Map.of());
+          addRename(batch, "swapped", "first_successor");
+        });
+    createTable("swapped", Map.of("kafka_topic", "swapped"));
     cluster.catalog.changeDefinitions(
         batch -> {
           addRename(batch, "swapped", "successor");
@@ -99,6 +96,7 @@ class TableStartTest {
     cluster.startWriter("a");
 
     cluster.assertIds("swapped", LongStream.range(0, 5));
+    cluster.assertIds("first_successor", LongStream.range(3, 5));
     cluster.assertIds("successor", LongStream.range(3, 5));
   }
 
@@ -107,7 +105,7 @@ class TableStartTest {
     createTable("first", ONE_PARTITION);
     cluster.produceIds("first", 1, 0, 3);
     cluster.catalog.changeDefinitions(batch -> addRename(batch, "first", "second"));
-    dropTable("second");
+    cluster.dropTable("second");
 
     assertThatThrownBy(() -> createTable("first", Map.of()))
         .hasMessageContaining("may belong to a dropped table");
@@ -285,9 +283,8 @@ class TableStartTest {
             _ -> {
               throw new LogLakeException(ErrorCode.UNAVAILABLE, "Injected failure");
             })) {
-      new TopicLifecycle(cluster.catalog, unreachable).prepareDrop(cluster.getTable(name));
+      cluster.dropTable(unreachable, cluster.getTable(name), () -> {});
     }
-    cluster.catalog.dropTable(name);
 
     if (hasUnsavedRecords) {
       assertThatThrownBy(() -> createTable(name, Map.of()))
@@ -424,7 +421,7 @@ class TableStartTest {
     cluster.catalog.changeDefinitions(batch -> addRename(batch, "plain", "plain_renamed"));
 
     assertThat(cluster.admin.listPartitions(cluster.getTable("plain_renamed"))).isEmpty();
-    dropTable("plain_renamed");
+    cluster.dropTable("plain_renamed");
     assertThat(cluster.topics.findTopic("plain")).isEmpty();
   }
 
@@ -439,7 +436,10 @@ class TableStartTest {
   private static void addCreation(
       TopicLifecycle lifecycle, DefinitionBatch batch, String name, Map<String, String> options) {
     batch.createTable(
-        name, List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)), options);
+        cluster.catalog.reserveTableId(),
+        name,
+        List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)),
+        options);
     lifecycle.prepareCreate(batch.getTable(name), batch, _ -> {});
   }
 
@@ -447,10 +447,5 @@ class TableStartTest {
     TableDefinition table = batch.getTable(name);
     batch.renameTable(name, newName);
     lifecycle.prepareRename(table, newName, batch);
-  }
-
-  private void dropTable(String name) {
-    lifecycle.prepareDrop(cluster.getTable(name));
-    cluster.catalog.dropTable(name);
   }
 }

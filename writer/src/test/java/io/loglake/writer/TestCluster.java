@@ -20,6 +20,7 @@ import io.loglake.core.vector.Vectors;
 import io.loglake.format.DataFileReader;
 import io.loglake.ingest.IngestAdmin;
 import io.loglake.ingest.SourceTopics;
+import io.loglake.ingest.TopicLifecycle;
 import io.loglake.ingest.resume.IngestResumer;
 import io.loglake.kafka.KafkaService;
 import io.loglake.rpc.NettyRpcClient;
@@ -203,6 +204,21 @@ public final class TestCluster implements AutoCloseable {
             name,
             List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)),
             Map.of("kafka_partitions", "" + partitionCount)));
+  }
+
+  public void dropTable(String name) {
+    dropTable(topics, getTable(name), () -> {});
+  }
+
+  /** Runs {@code beforeCommit} after the drop has read the end offsets. */
+  public void dropTable(SourceTopics sourceTopics, TableSnapshot table, Runnable beforeCommit) {
+    catalog.changeDefinitions(
+        batch -> {
+          batch.dropTable(table.getDefinition().name());
+          new TopicLifecycle(catalog, sourceTopics)
+              .prepareDrop(table, table.getDefinition(), batch);
+          beforeCommit.run();
+        });
   }
 
   public KafkaProducer<byte[], byte[]> createProducer(Map<String, Object> extraProperties) {

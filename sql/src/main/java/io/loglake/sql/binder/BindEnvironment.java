@@ -36,6 +36,9 @@ public interface BindEnvironment {
   /** Returns the OID of a table or view, also of one that the user may not read. */
   Optional<Long> findRelationOid(String name);
 
+  /** Throws UNDEFINED_TABLE unless the snapshot has the table, which the user need not read. */
+  void requireTable(String name);
+
   /**
    * Returns the transaction's changes to the rows of a table. Throws if its uncommitted DDL may
    * affect the table.

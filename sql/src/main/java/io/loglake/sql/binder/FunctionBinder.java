@@ -1,7 +1,6 @@
 package io.loglake.sql.binder;
 
 import io.loglake.core.ErrorCode;
-import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.AggregateCatalog;
@@ -200,17 +199,10 @@ final class FunctionBinder {
               new Literal(
                   requireText(arguments.getFirst(), name)
                       .map(
-                          table ->
-                              // findRelationOid records the read of the table's existence.
-                              environment
-                                  .findRelationOid(table)
-                                  .flatMap(_ -> environment.getSnapshot().findTable(table))
-                                  .map(_ -> environment.getSnapshot().getSnapshotId())
-                                  .orElseThrow(
-                                      () ->
-                                          new LogLakeException(
-                                              ErrorCode.UNDEFINED_TABLE,
-                                              "relation \"" + table + "\" does not exist")))
+                          table -> {
+                            environment.requireTable(table);
+                            return environment.getSnapshot().getSnapshotId();
+                          })
                       .orElse(null),
                   DataType.BIGINT);
           case "pg_typeof/1" -> new Literal(formatTypeName(arguments.getFirst()), DataType.VARCHAR);
