@@ -1,5 +1,6 @@
 package io.loglake.ingest;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
@@ -7,6 +8,7 @@ import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,15 @@ public final class TrimLock {
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+  /**
+   * When this process first waited for each held value. The time in the value is from the writer's
+   * wall clock, which may be wrong.
+   */
+  private static final Map<String, Long> FIRST_WAIT_NANOS_BY_VALUE =
+      CacheBuilder.newBuilder().maximumSize(10_000).<String, Long>build().asMap();
+
   private final Catalog catalog;
+  private final Duration expiry;
   private final String topicName;
   private final String key;
 
@@ -30,7 +40,12 @@ public final class TrimLock {
   record State(String changeId, @Nullable Long trimStartMillis) {}
 
   public TrimLock(Catalog catalog, String topicName) {
+    this(catalog, topicName, EXPIRY);
+  }
+
+  TrimLock(Catalog catalog, String topicName, Duration expiry) {
     this.catalog = catalog;
+    this.expiry = expiry;
     this.topicName = topicName;
     key = "ingest/trim_lock/" + topicName;
   }
@@ -65,8 +80,8 @@ public final class TrimLock {
   void addTableCreation(DefinitionBatch batch) {
     long deadlineNanos = System.nanoTime() + RELEASE_TIMEOUT.toNanos();
     Optional<String> seen = batch.findProperty(key);
-    while (seen.filter(TrimLock::isHeld).isPresent()
-        && catalog.findPropertyValue(key).filter(TrimLock::isHeld).isPresent()) {
+    while (seen.filter(this::requiresWait).isPresent()
+        && catalog.findPropertyValue(key).filter(this::requiresWait).isPresent()) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         throw new LogLakeException(
             ErrorCode.UNAVAILABLE,
@@ -78,10 +93,15 @@ public final class TrimLock {
     batch.setProperty(key, encodeState(null));
   }
 
+  private boolean requiresWait(String value) {
+    long nowNanos = System.nanoTime();
+    return isHeld(value)
+        && nowNanos - FIRST_WAIT_NANOS_BY_VALUE.computeIfAbsent(value, _ -> nowNanos)
+            < expiry.toNanos();
+  }
+
   private static boolean isHeld(String value) {
-    return VersionedProperty.decode(value, State.class).trimStartMillis()
-            instanceof Long startMillis
-        && Math.abs(System.currentTimeMillis() - startMillis) < EXPIRY.toMillis();
+    return VersionedProperty.decode(value, State.class).trimStartMillis() != null;
   }
 
   private static String encodeState(@Nullable Long trimStartMillis) {
