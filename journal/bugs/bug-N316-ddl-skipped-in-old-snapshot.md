@@ -11,7 +11,8 @@
 
 A read of `system.tables` counted as a read of every table's rows, so a later `TRUNCATE` conflicted with any write. It now counts only if the plan uses a column that describes rows (`TransactionBindingTest.commitsBesideAChangeThatItDoesNotDependOn`).
 
-Two needless but safe `40001` remain, as expected failures of `TransactionBindingTest`:
+A change to a column that the transaction itself added failed with `40001` beside another session's `ADD COLUMN`, because the column's field id is provisional. `DefinitionTargets` now identifies such a column by its
+order among the added ones (`commitsAChangeOfItsOwnColumnBesideAnotherNewColumn`). If the transaction also wrote rows, it still fails, because its files have that field id.
 
-- A `TRUNCATE` after reading another table's `row_count` (`commitsATruncationAfterReadingTheRowCountOfAnotherTable`). A system table does not see the filter above it. Ignoring such reads would let "truncate if empty" remove rows that it never saw.
-- A change to a column that the transaction itself added, beside another session's `ADD COLUMN` (`commitsAChangeOfItsOwnColumnBesideAnotherNewColumn`). The column's field id is provisional.
+One needless but safe `40001` remains, as an expected failure: a `TRUNCATE` after reading another table's `row_count` (`commitsATruncationAfterReadingTheRowCountOfAnotherTable`).
+A system table does not see the filter above it. Ignoring such reads would let "truncate if empty" remove rows that it never saw.

@@ -3,10 +3,10 @@ package io.loglake.sql;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.table.Column;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
 import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.parser.Command;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +30,9 @@ final class DefinitionTargets {
   private OptionalLong lastCommittedViewId = OptionalLong.empty();
 
   private final Set<String> createdUserNames = new HashSet<>();
+
+  /** The transaction's own columns get other field ids after another session's ADD COLUMN. */
+  private final List<String> addedColumnIds = new ArrayList<>();
 
   /** {@code batch} must have no changes yet. */
   DefinitionTargets(DefinitionBatch batch) {
@@ -76,6 +79,8 @@ final class DefinitionTargets {
           .forEach(visitor);
     } else if (command instanceof Command.DefineUser define && define.isNew()) {
       createdUserNames.add(define.name());
+    } else if (command instanceof Command.AddColumn add && isApplied) {
+      findColumnId(add.tableName(), add.column().name()).ifPresent(addedColumnIds::add);
     }
     return isApplied;
   }
@@ -115,13 +120,23 @@ final class DefinitionTargets {
   }
 
   private Stream<String> streamColumnIds(String tableName, String columnName) {
-    List<Integer> fieldIds =
-        batch.findTable(tableName).stream()
-            .flatMap(table -> table.schema().columns().stream())
-            .filter(column -> column.name().equals(columnName))
-            .map(Column::fieldId)
-            .toList();
-    return streamRelationIds(List.of(tableName)).map(id -> id + "/" + fieldIds);
+    Optional<String> columnId =
+        findColumnId(tableName, columnName)
+            .map(
+                id ->
+                    addedColumnIds.contains(id) ? "new-column/" + addedColumnIds.indexOf(id) : id);
+    return streamRelationIds(List.of(tableName)).map(id -> id + "/" + columnId);
+  }
+
+  private Optional<String> findColumnId(String tableName, String columnName) {
+    return batch
+        .findTable(tableName)
+        .flatMap(
+            table ->
+                table.schema().columns().stream()
+                    .filter(column -> column.name().equals(columnName))
+                    .map(column -> table.tableId() + "/" + column.fieldId())
+                    .findFirst());
   }
 
   /** A REVOKE ON ALL TABLES may also cover later tables, because that grants nothing. */

@@ -151,13 +151,32 @@ final class TransactionBindingTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N316", message = "retry")
   void commitsAChangeOfItsOwnColumnBesideAnotherNewColumn() {
     executeScript(session, "BEGIN; ALTER TABLE t ADD COLUMN c TEXT; ALTER TABLE t RENAME c TO d");
     fixture.queryRows("ALTER TABLE t ADD COLUMN e TEXT");
 
     assertThat(session.prepareStatement("COMMIT", List.of()).execute(List.of()).command())
         .isEqualTo("COMMIT");
+  }
+
+  @Test
+  void failsIfAnotherSessionAddsTheColumnThatItAddedIfMissingAndDropped() {
+    executeScript(
+        session,
+        "BEGIN; ALTER TABLE t ADD COLUMN IF NOT EXISTS c TEXT; ALTER TABLE t DROP COLUMN c");
+    fixture.queryRows("ALTER TABLE t ADD COLUMN c TEXT");
+
+    assertErrorCode(session, "COMMIT", ErrorCode.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void failsIfItWroteToItsOwnColumnBesideAnotherNewColumn() {
+    executeScript(
+        session,
+        "BEGIN; ALTER TABLE t ADD COLUMN c TEXT; ALTER TABLE t RENAME c TO d; INSERT INTO t (d) VALUES ('own')");
+    fixture.queryRows("ALTER TABLE t ADD COLUMN e TEXT");
+
+    assertErrorCode(session, "COMMIT", ErrorCode.SERIALIZATION_FAILURE);
   }
 
   @Test
