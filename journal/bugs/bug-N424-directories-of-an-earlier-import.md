@@ -18,3 +18,9 @@ One case of `recognizesATextFileThatAnEarlierVersionLoaded` required the skip, f
 **Cost.** A text file that an earlier version imported as `x.csv` is refused as `country=de/x.csv`. Its earlier path still works.
 
 **Retest** (independent model tester, sources). In 13 layouts that 53112ab3 imported, repeated commands duplicated nothing. A Parquet copy still loads twice if the old import ran inside `run=1/`.
+
+**Open.** Both remainders lack the information for a right answer, and have expected failures in `PartitionImportTest`.
+
+- Text (`loadsAnotherPartitionWithThePathThatAnEarlierVersionStored`): the stored state is the same whether the old command ran in `country=de/` or `country=fr/`, and the old rows have no value from the directory.
+- Parquet (`refusesACopyOfAParquetFileThatAnEarlierVersionLoadedInsideItsDirectory`): the key is a hash of the bytes and of directories that were not stored. Only the name, size and row count can be compared. Refusing on those would
+  also refuse new partitions of a job that writes files of equal names and sizes.

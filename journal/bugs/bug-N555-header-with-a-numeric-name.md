@@ -13,3 +13,9 @@
 **Cost.** Such a row in text columns is refused; `--columns` imports it. A header whose new name is a valid value of the typed column at its index is still a row.
 
 **Retest** (independent model tester, last fixes). Five valid files import with the right counts. The header `event,y` above a `BOOLEAN` second column is stored as a row.
+
+**Second fix.** One number or Boolean no longer rules out a header, because `2024` and `y` are plausible names. A date, a timestamp or two typed values do.
+The cost is that a valid row with one such value and the first name of a `PATH` is refused if JSON below it has that field.
+
+**Open.** A header with no fitting JSON below it, or with new names that are a valid time or two valid typed values, is still a row (`refusesALaterHeaderThatIsAlsoAnOrdinaryRow`, expected to fail).
+The same bytes are an ordinary file with one header, which `readsTheFirstNameOfAPathAsAValueAbovePlainText` and `readsTheFirstNameOfAPathAsAValueAboveUnrelatedJson` require to load. No rule is right for both, and refusing both was N506.

@@ -33,6 +33,7 @@ final class CsvHeaderFinder {
   static final int MAX_TITLE_LINES = 50;
 
   private static final Pattern NUMBER_OR_TIME = Pattern.compile("\\s*[+-]?\\d[\\d\\s.,:/TZ+-]*");
+  private static final Set<TypeKind> TIME_KINDS = Set.of(TypeKind.DATE, TypeKind.TIMESTAMP);
   private static final Pattern EMPTY_LINE = Pattern.compile("[\\s,;|\"]*");
   private static final String COLUMNS_HINT =
       "; if the file has no header, name its columns with --columns";
@@ -240,8 +241,8 @@ final class CsvHeaderFinder {
 
   /**
    * Must be called for each row. Throws if a row may be a header with the first names of PATHs: it
-   * names all columns of {@code current}, or no non-text column parses its cell, and JSON below
-   * such a name fits the PATH. {@code values} are the {@code cells} with null for NULL.
+   * names all columns of {@code current}, or has neither a time nor two other typed values, and
+   * JSON below such a name fits the PATH. {@code values} are the {@code cells} with null for NULL.
    */
   void requireNoPathHeader(
       CsvHeader current, List<String> cells, List<@Nullable String> values, long lineNumber) {
@@ -271,29 +272,38 @@ final class CsvHeaderFinder {
                     next.columns().contains(column) || next.pathIndexes().containsKey(column))) {
       throw createAmbiguityError(lineNumber);
     }
-    if (hasTypedValue(current, values) && encoder.isValidRow(current, cells)) {
+    List<TypeKind> typedKinds = listTypedValueKinds(current, values);
+    boolean isTypedRow = !typedKinds.isEmpty() && encoder.isValidRow(current, cells);
+    // One number or Boolean, such as "2024" or "y", may be a name.
+    if (isTypedRow && (typedKinds.size() > 1 || TIME_KINDS.contains(typedKinds.getFirst()))) {
       return;
     }
-    boolean hasNumberOrTime =
-        cells.stream()
-            .anyMatch(
-                cell -> NUMBER_OR_TIME.matcher(cell).matches() && !current.names().contains(cell));
+    boolean hasTypicalValue =
+        isTypedRow
+            || cells.stream()
+                .anyMatch(
+                    cell ->
+                        NUMBER_OR_TIME.matcher(cell).matches() && !current.names().contains(cell));
     next.pathIndexes()
         .forEach(
             (column, index) -> {
               PathCell cell = new PathCell(column, index);
               possibleHeaderLineNumbers.put(cell, lineNumber);
               // Such a line is rarely a header, so only JSON with the PATH's field counts.
-              if (!hasNumberOrTime) {
+              if (!hasTypicalValue) {
                 cellsWithoutValue.add(cell);
               }
             });
   }
 
-  /** Returns whether a non-text column has one of {@code values}, other than a current name. */
-  private static boolean hasTypedValue(CsvHeader current, List<@Nullable String> values) {
+  /**
+   * Returns the type of each non-text column that has one of {@code values}, other than a current
+   * name.
+   */
+  private static List<TypeKind> listTypedValueKinds(
+      CsvHeader current, List<@Nullable String> values) {
     return IntStream.range(0, Math.min(values.size(), current.columns().size()))
-        .anyMatch(
+        .filter(
             index ->
                 current.columns().get(index) instanceof Column column
                     && column.type().kind() != TypeKind.VARCHAR
@@ -301,7 +311,9 @@ final class CsvHeaderFinder {
                     && !current.pathIndexes().containsKey(column)
                     && values.get(index) instanceof String value
                     && !value.isBlank()
-                    && !current.names().contains(value));
+                    && !current.names().contains(value))
+        .mapToObj(index -> Objects.requireNonNull(current.columns().get(index)).type().kind())
+        .toList();
   }
 
   /**

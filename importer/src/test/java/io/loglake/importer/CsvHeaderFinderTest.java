@@ -9,6 +9,7 @@ import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.Json;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -46,7 +47,9 @@ class CsvHeaderFinderTest {
                   new Catalog.ColumnDefinition("zip", DataType.VARCHAR, true, false, "geo.zip"),
                   new Catalog.ColumnDefinition("lane", DataType.VARCHAR, true, false, "street"),
                   new Catalog.ColumnDefinition("flat", DataType.VARCHAR, true, false, "unit"),
-                  new Catalog.ColumnDefinition("seen", DataType.TIMESTAMP, true)),
+                  new Catalog.ColumnDefinition("seen", DataType.TIMESTAMP, true),
+                  new Catalog.ColumnDefinition("clicks", DataType.BIGINT, true),
+                  new Catalog.ColumnDefinition("paid", DataType.BOOLEAN, true)),
               Map.of());
 
   private final List<String> warnings = new ArrayList<>();
@@ -252,12 +255,28 @@ class CsvHeaderFinderTest {
         "city,country/Lyon,FR/geo,2fa/{},y",
         "city,country/Lyon,FR/geo,2024/{\"code\":1},y",
         "city,country/Lyon,FR/0,geo/x,{\"code\":1}",
+        "country,paid/FR,n/geo,y/{\"code\":1},t",
+        "clicks,country/1,FR/2024,geo/2,{\"code\":1}",
         "city,seen/Lyon,/geo,note/{},",
         "city,seen/Lyon,/geo,/{},",
         "city,country/Lyon,FR/geo,note/unknown,x/[],y/{\"code\":1},z",
         "city,country/Lyon,FR/street,unit/Main,1"
       })
   void refusesALaterHeaderWithOnlyTheFirstNamesOfPaths(String text) {
+    table = PATH_TABLE;
+
+    assertThatThrownBy(() -> readCities(text))
+        .hasMessageContaining("line 3 may be a row or the header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "city,country/Lyon,FR/geo,note/unknown,x",
+        "clicks,paid,country/1,n,FR/2024,y,geo/2,n,{\"code\":1}"
+      })
+  @ExpectedFailure(value = "N555", message = "to raise a throwable")
+  void refusesALaterHeaderThatIsAlsoAnOrdinaryRow(String text) {
     table = PATH_TABLE;
 
     assertThatThrownBy(() -> readCities(text))
@@ -276,6 +295,8 @@ class CsvHeaderFinderTest {
   @ValueSource(
       strings = {
         "city,country/7,geo/8,{}/9,FR",
+        "paid,country/y,geo/n,{}/y,FR",
+        "clicks,paid,country/1,y,geo/2,n,{\"code\":1}/3,y,FR",
         "seen,country/2027-01-09 10:00:01 UTC,geo/,{\"code\":1}/,FR",
         "seen,country/9 Jan 2027 10:00:01,geo/,{}/,FR",
         "city,country,id,note/Lyon,geo,2027-01-09T10:00:01Z,x/Nice,{},2027-01-09T10:00:02Z,y/Pau,FR,,z",

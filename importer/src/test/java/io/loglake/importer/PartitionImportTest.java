@@ -242,6 +242,23 @@ class PartitionImportTest {
   }
 
   @Test
+  @ExpectedFailure(value = "N424", message = "to raise a throwable")
+  void refusesACopyOfAParquetFileThatAnEarlierVersionLoadedInsideItsDirectory() throws Exception {
+    Path copy = writeFile("run=2/x.parquet");
+    storeEarlierState(
+        Hashing.sha256()
+            .newHasher()
+            .putBytes(hashFile(copy).asBytes())
+            .putBytes(Json.encode(Map.of("run", "1")))
+            .hash(),
+        "x.parquet",
+        Files.size(copy),
+        0);
+
+    assertThatThrownBy(() -> importPaths(copy)).hasMessageContaining("may be a copy");
+  }
+
+  @Test
   void loadsThePartitionThatAnEarlierVersionSkipped() throws Exception {
     Path file = writeFile("country=de/x.csv");
     storeEarlierState(hashFile(file), file.toString(), Files.size(file), 2);
