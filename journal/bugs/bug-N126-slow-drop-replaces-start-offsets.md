@@ -8,7 +8,7 @@ that name skipped 900 acknowledged records, or showed 900 dropped rows.
 **Cause.** The statement read the version of `DroppedRecords` after its Kafka calls, so its compare-and-set missed the other drop,
 and it continued although the table was gone.
 
-**Fix.** It reads the version first, stores nothing once the table is gone, and asks Kafka again after a conflict.
+**Fix.** It reads the version first, stores nothing once the table is gone, and asks Kafka again after a conflict. Since [N576](bug-N576-failed-drop-skips-records.md), the value is in the drop's batch, which the other drop makes fail.
 
 **Test.** `StartOffsetTest.keepsTheNewerEndOffsetsOfTwoConcurrentDrops` and `readsTheRecordsThatTheLaterOfTwoConcurrentDropsFound`.
 

@@ -6,8 +6,7 @@
 
 **Cause.** `DroppedRecords` was stored under the committed name, `c`.
 
-**Fix.** The transaction also stores a copy under the last name. Writing it before the commit, like the original, would make a later `b` skip records if the transaction failed.
-The copy has the committed name, under which the catalog keeps the final positions.
+**Fix.** The transaction's batch stores it under the last name ([N576](bug-N576-failed-drop-skips-records.md)). The value has the committed name, under which the catalog keeps the final positions.
 
 **Test.** `SourceTopicTest.keepsDroppedRowsDroppedIfOneTransactionRenamesAndDrops`.
 

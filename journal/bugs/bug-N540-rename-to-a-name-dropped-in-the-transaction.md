@@ -7,9 +7,6 @@ started after the records of `c`. [N550](bug-N550-table-swap-before-the-first-po
 
 **Cause.** A rename commits the table's start positions if either name has `DroppedRecords`. It looked only in the catalog, and missed those that the transaction had yet to store.
 
-**Fix.** The rename also looks in the batch, and for a table of either name that the batch drops. It must not read that table's property through the batch:
-the drop writes it directly, so every attempt to commit would conflict.
+**Fix.** That of [N576](bug-N576-failed-drop-skips-records.md). The first fix also looked in the batch, and refused to rename a table of the same transaction without `kafka_start`.
 
-**Test.** `SourceTopicTest.refusesToRenameANewTableToANameOfADroppedTable`.
-
-**Cost.** If the transaction also creates `fresh` on a LogLake topic, it needs `kafka_start`, as it does after a drop without a rename.
+**Test.** `SourceTopicTest.keepsTheStartOfANewTableThatTakesANameOfADroppedTable`, which replaces the test of the refusal, and `TableHistoryTest`.

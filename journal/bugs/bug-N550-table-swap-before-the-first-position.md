@@ -6,9 +6,6 @@
 
 **Cause and fix.** As in N540: the drop stores `DroppedRecords` under `c` after the rename has looked for them.
 
-**Test.** `SourceTopicTest.refusesToRenameANewTableToANameOfADroppedTable` has this order, but passed without the fix: if `c` has positions, the first attempt to commit probably conflicts,
-and the second sees the property. The case without a writer was run on the real programs, where it failed before the fix and passes after it.
-
-**Cost.** As in N540.
+**Test.** `TableHistoryTest.keepsTheStartOfATableThatIsSwappedBeforeItsFirstPosition`, in which no writer runs. It fails on the earlier code without the first fix.
 
 **Retest** (independent model tester, sources). Of 70 generated transactions, four were wrong (N575). It also found N576 and N577.

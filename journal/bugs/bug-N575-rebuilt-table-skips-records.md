@@ -6,10 +6,8 @@
 
 **Cause.** A drop stores its end offsets under the table's committed name, outside the batch, and the new table of that name started after them.
 
-**Fix.** Such a `CREATE TABLE` needs `kafka_start`. Of the tester's 70 generated transactions, the four that were wrong are now refused, and no other is wrong.
+**Fix.** That of [N576](bug-N576-failed-drop-skips-records.md): the table starts at offset 0. The first fix refused such a `CREATE TABLE` without `kafka_start`.
 
-**Cost.** A refusal where starting at offset 0 would be better. That needs the offsets to be stored in the batch, under the table's id, which would also end N576 and N577.
+**Test.** `SourceTopicTest.readsAllRecordsUnderTheOldNameOfATableWithADrop`, which replaces the test of the refusal, and `TableHistoryTest`.
 
-**Test.** `SourceTopicTest.requiresAStartUnderTheOldNameOfATableWithADrop`, which fails without the fix.
-
-**Retest** (independent model tester, last fixes). None of 21 DDL sequences lost rows. It found the regression N585.
+**Retest** of the first fix (independent model tester, last fixes). None of 21 DDL sequences lost rows. It found the regression N585.

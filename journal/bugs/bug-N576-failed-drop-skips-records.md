@@ -6,8 +6,15 @@
 
 **Cause.** The drop's end offsets are written before the commit, and outlive its failure.
 
-**Fix.** If the table that they belong to still exists, `CREATE TABLE` needs `kafka_start`. If that table was dropped meanwhile under its new name, the new one still skips the records before the failed drop (from reading).
+**Fix.** The drop's own batch stores `DroppedRecords` and the positions in replaced topics, so a failed drop leaves nothing. A table's first rename copies what it inherits to its id, so
+a later drop under either name cannot move its start, and a rename no longer calls Kafka. See [the design](../design/transaction-command.md#renaming-a-table-that-reads-a-topic).
 
-**Test.** `SourceTopicTest.requiresAStartUnderTheOldNameOfATableWithADrop`, which fails without the fix.
+A value of an earlier version has no `committedName`, and may be from a failed drop. `CREATE TABLE` needs `kafka_start` if its table still exists or was dropped under another name.
+The first fix refused only in the former case, and left the latter.
 
-**Retest** (independent model tester, last fixes). The original case is refused. So was the remainder above, in one run.
+**Cost.** A drop's offsets count toward the 5 MiB of a transaction, about 250 bytes for each partition with records. A renamed table has one more property.
+
+**Test.** `TableHistoryTest`, which compares generated transactions with a model, and `SourceTopicTest.readsAllRecordsUnderTheOldNameOfATableWithADrop`.
+The tests of concurrent drops in `StartOffsetTest` now run the drop in its batch, with the same expected rows.
+
+**Retest** of the first fix (independent model tester). The original case was refused.

@@ -6,6 +6,6 @@
 
 **Cause.** `TopicLifecycle.findRequiredStartOffsets` reads the catalog, and misses the drop's offsets in the batch. So does `hasRecordsOfIncompleteDrop`; one try with Kafka paused showed no dropped row returning.
 
-**Fix.** None yet.
+**Fix.** That of [N576](bug-N576-failed-drop-skips-records.md). `CREATE TABLE` reads the offsets through its batch.
 
-**Test.** `SourceTopicTest.startsAfterATableThatItsTransactionRenamedAndDroppedOnATrimmedTopic`, expected to fail.
+**Test.** `SourceTopicTest.startsAfterATableThatItsTransactionRenamedAndDroppedOnATrimmedTopic`.

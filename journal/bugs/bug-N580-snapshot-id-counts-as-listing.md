@@ -6,6 +6,6 @@
 
 **Cause.** `FunctionBinder` calls `findRelationOid`, which records a listing of all relations.
 
-**Fix.** None yet. It should record the read of that one name.
+**Fix.** It records only that name. A `SERIALIZABLE` commit fails if no table has the name any more.
 
-**Test.** `TransactionBindingTest.commitsAfterNamingOneTableInCurrentSnapshotIdBesideDdlOfAnother`, expected to fail.
+**Test.** `TransactionBindingTest.commitsAfterNamingOneTableInCurrentSnapshotIdBesideDdlOfAnother` and `failsIfTheTableNamedInCurrentSnapshotIdIsGone`.

@@ -6,6 +6,6 @@
 
 **Cause.** `TopicLifecycle.prepareRename` does not clear the rename key of the new name, so `c` still counts as renamed away.
 
-**Fix.** None yet; clearing that key is the likely one. N575's fix stays, because it prevents a silent loss.
+**Fix.** A rename clears the key of the new name. So does a drop, for keys that earlier versions left. The refusal of N575 is gone with the fix of [N576](bug-N576-failed-drop-skips-records.md).
 
-**Test.** `SourceTopicTest.replacesATableThatAnEarlierSwapRenamed`, expected to fail.
+**Test.** `SourceTopicTest.replacesATableThatAnEarlierSwapRenamed`.

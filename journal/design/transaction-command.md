@@ -34,8 +34,9 @@ Merged as they were, the two give these results. The numbers were measured on 45
 Until a table has positions, its start is stored under its name: `InitialOffsets`, and the `DroppedRecords` of its predecessor. A table that took the name of a dropped one would skip that table's records.
 
 - Keying by the name at creation fails when two live tables were created under one name.
-- Moving `DroppedRecords` in the batch cannot commit beside a `DROP`: that writes the property outside the batch at every attempt.
-- Chosen: the batch moves `InitialOffsets`, and the rename first commits the start positions if either name has `DroppedRecords`. A table of the same transaction cannot have positions, so that case is refused.
+- Keying by the table's id at `CREATE TABLE` fails because that id is provisional outside a transaction. Existing tables would also need a migration.
+- First chosen: a drop stored `DroppedRecords` before its batch, and a rename committed the start positions if either name had them. That gave N486, N540, N550, N575 to N577 and N585.
+- Now: a drop stores them in its batch, under the table's last name. So the value under a name changes only when the table of that name is dropped. A table's first rename copies the value to its id (`InheritedStart`), and the batch moves `InitialOffsets`.
 
 The drop of a renamed table is recorded under its new name. `CREATE TABLE` with the old name would revive its rows, so it needs `kafka_start`.
 

@@ -123,16 +123,20 @@ class TableHistoryTest {
     assertThat(readStartOffset("failed")).isZero();
   }
 
-  @Test
-  void keepsTheStartOfATableThatIsSwappedBeforeItsFirstPosition() {
-    cluster.createTable("swapped", 1);
-    cluster.produceIds("swapped", 1, 0, 3);
-    commitStatements(List.of(new Create("copy", "swapped")));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheStartOfATableThatIsSwappedBeforeItsFirstPosition(boolean dropsFirst) {
+    String name = "swapped_" + dropsFirst;
+    cluster.createTable(name, 1);
+    cluster.produceIds(name, 1, 0, 3);
+    commitStatements(List.of(new Create("copy", name)));
 
     commitStatements(
-        List.of(new Rename("swapped", "old"), new Rename("copy", "swapped"), new Drop("old")));
+        dropsFirst
+            ? List.of(new Drop(name), new Rename("copy", name))
+            : List.of(new Rename(name, "old"), new Rename("copy", name), new Drop("old")));
 
-    assertThat(readStartOffset("swapped")).isZero();
+    assertThat(readStartOffset(name)).isZero();
   }
 
   @ParameterizedTest
