@@ -12,6 +12,7 @@ import io.loglake.kafka.patch.ValidatingReplicaManager;
 import io.loglake.kafka.patch.WitnessRaftLog;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,7 @@ import kafka.server.Server;
 import kafka.server.SharedServer;
 import kafka.server.StandardFaultHandlerFactory;
 import kafka.server.metadata.BrokerMetadataPublisher;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.metadata.BrokerState;
 import org.apache.kafka.raft.QuorumConfig;
@@ -80,7 +82,13 @@ final class KafkaInstance implements AutoCloseable {
           @Override
           public void raftManager_$eq(@Nullable KafkaRaftManager<ApiMessageAndVersion> manager) {
             if (manager != null) {
-              WitnessRaftLog.wrapLog(manager.client(), witness, isController);
+              WitnessRaftLog.wrapLog(
+                  manager.client(),
+                  Path.of(
+                      configuration.metadataLogDir(),
+                      UnifiedLog.logDirName(Topic.CLUSTER_METADATA_TOPIC_PARTITION)),
+                  witness,
+                  isController);
               peerFilter.wrapQueue(manager.client());
             }
             super.raftManager_$eq(manager);

@@ -22,6 +22,7 @@ import io.loglake.kafka.log.SegmentFiles;
 import io.loglake.kafka.log.SegmentManifest;
 import io.loglake.kafka.log.StrayReplicas;
 import io.loglake.kafka.log.TransactionIndexRepair;
+import io.loglake.kafka.patch.RecordedLogSegments;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcServer;
 import io.micrometer.core.instrument.Gauge;
@@ -63,7 +64,7 @@ public final class KafkaService implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(50);
 
   /** One thread per task, because a task may block on the disk, the catalog or a peer. */
-  private static final int TASK_COUNT = 13;
+  private static final int TASK_COUNT = 14;
 
   private final NodeContext context;
   private final Catalog catalog;
@@ -160,6 +161,7 @@ public final class KafkaService implements AutoCloseable {
     scheduleRepeatedly(checkInterval.dividedBy(2), this::updateReplication);
     scheduleRepeatedly(checkInterval, this::cancelOutdatedStart);
     scheduleRepeatedly(POLL_INTERVAL, () -> disk.rollLargeSegments(getOpenLogs()));
+    scheduleRepeatedly(POLL_INTERVAL, () -> RecordedLogSegments.recordLogs(getOpenLogs()));
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::repairLogs);
     scheduleRepeatedly(METADATA_REPAIR_INTERVAL, this::repairServedMetadata);
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::recordCheckpointCopies);
@@ -326,7 +328,7 @@ public final class KafkaService implements AutoCloseable {
       TransactionIndexRepair.repairVersions(directory);
     }
     repairMetadata(registry, acceptsDataLoss);
-    SegmentManifest.Damage damage = manifest.findDamage();
+    SegmentManifest.Damage damage = manifest.checkSegments();
     if (damage.hasLostRecords()) {
       logDirectory.requireLogRecovery();
     }

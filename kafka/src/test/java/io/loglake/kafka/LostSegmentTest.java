@@ -4,6 +4,7 @@ import static io.loglake.kafka.KafkaTestCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import io.loglake.kafka.log.ClosedSegments;
 import io.loglake.kafka.log.SegmentFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +18,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The last leader, node 1, loses segments after a clean shutdown, and its machine reboots. */
+/** The last leader, node 1, loses segments. */
 class LostSegmentTest {
   private static final int SEGMENT_COUNT = 3;
 
@@ -52,6 +53,29 @@ class LostSegmentTest {
   }
 
   @Test
+  void copiesAFirstAndAMiddleSegmentAfterACrash() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
+      cluster.startControllers();
+      cluster.createTopic(Collections.nCopies(2, List.of(1, 2, 3)));
+      produceSegments(cluster, 2);
+      for (int partition = 0; partition < 2; partition++) {
+        Path file = cluster.getFirstSegment(1, partition).resolveSibling(ClosedSegments.FILE_NAME);
+        KafkaTestCluster.waitUntil("two segments", () -> Files.readString(file).contains("\"1\":"));
+      }
+      cluster.stopNodes(1);
+      cluster.simulateCrash(1, false);
+      Files.delete(listSegments(cluster, 1, 0).getFirst());
+      Files.delete(listSegments(cluster, 1, 1).get(1));
+
+      cluster.startNodes(1);
+
+      cluster.waitForInSyncReplicas(1, 2, 3);
+      assertThat(readLog(cluster, 1, 0)).isEqualTo(readLog(cluster, 2, 0));
+      assertThat(readLog(cluster, 1, 1)).isEqualTo(readLog(cluster, 2, 1));
+    }
+  }
+
+  @Test
   void keepsTheSegmentsAfterAGapIfNoOtherNodeLeads() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
       cluster.startControllers();
@@ -71,7 +95,16 @@ class LostSegmentTest {
     }
   }
 
+  /** The nodes stop cleanly, and the machine of node 1 reboots. */
   private static void produceAndStop(KafkaTestCluster cluster, int partitionCount)
+      throws IOException {
+    produceSegments(cluster, partitionCount);
+    cluster.stopNodes(2);
+    cluster.stopNodes(1);
+    FileUtils.cleanDirectory(cluster.getWitnessDirectory(1).toFile());
+  }
+
+  private static void produceSegments(KafkaTestCluster cluster, int partitionCount)
       throws IOException {
     for (int index = 0; index < SEGMENT_COUNT; index++) {
       for (UnifiedLog log : cluster.getNode(1).service().findKafka().orElseThrow().getLogs()) {
@@ -83,9 +116,6 @@ class LostSegmentTest {
         cluster.produceRecords(partition, 1, 100);
       }
     }
-    cluster.stopNodes(2);
-    cluster.stopNodes(1);
-    FileUtils.cleanDirectory(cluster.getWitnessDirectory(1).toFile());
   }
 
   private static void startAndCompareLogs(KafkaTestCluster cluster, int partitionCount)

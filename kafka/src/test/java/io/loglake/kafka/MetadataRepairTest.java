@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A start trusts no metadata file or state file of the only controller, node 1. */
 class MetadataRepairTest {
   private static final String SEGMENT = "log/__cluster_metadata-0/%020d.log".formatted(0);
+  private static final String ELECTION_FILE = "log/__cluster_metadata-0/quorum-state";
   private static final String TOPIC_ID_FILE = "log/events-0/partition.metadata";
 
   @TempDir private Path directory;
@@ -60,7 +61,7 @@ class MetadataRepairTest {
     cluster.simulateCrash(1, true);
     replaceText(TOPIC_ID_FILE, "topic_id:", "topic_id*");
     writeText("log/__cluster_metadata-0/partition.metadata", "");
-    replaceText("log/__cluster_metadata-0/quorum-state", "{\"", "z\"");
+    replaceText(ELECTION_FILE, "{\"", "z\"");
     replaceText("log/meta.properties", "version", "wersion");
     replaceText("registry.v1", "{\"clusterId", "z\"clusterId");
     Files.write(getPath(SEGMENT), new byte[100], StandardOpenOption.APPEND);
@@ -75,7 +76,10 @@ class MetadataRepairTest {
   void startsWithChangedIdsInStateFiles() throws IOException {
     produceAndStop(List.of(1));
     replaceText("log/meta.properties", "node.id=1", "node.id=3");
+    replaceText(ELECTION_FILE, "\"leaderEpoch\":", "\"leaderEpoch\":999");
     startAndCheckRecords();
+    assertThat(readText(ELECTION_FILE)).doesNotContain("\"leaderEpoch\":999");
+    assertThat(readText("log/__cluster_metadata-0/leader-changes.v1")).contains("\"epoch\":2");
     cluster.stopNodes(1);
 
     replaceText("registry.v1", "kafka-1", "kafka-3");

@@ -186,6 +186,7 @@ public final class LogTailRecovery {
       return false;
     }
     logDirectory.markAsCrashed();
+    ClosedSegments.deleteSizes(directory);
     // A later snapshot describes batches that this log has lost, which need not be the copied ones.
     SegmentFiles.deleteSnapshots(directory, offset -> offset > end.nextOffset());
     if (!segments.isEmpty()) {

@@ -37,7 +37,7 @@ public final class MetadataLogRepair {
     directory = logDirectory.getPartitionPath(CLUSTER_METADATA_TOPIC_PARTITION);
   }
 
-  /** Returns whether the file with this node's vote is malformed. */
+  /** Returns whether the file with this node's vote is corrupt. */
   public boolean isElectionStateCorrupt() throws IOException {
     return Files.exists(MetadataLogReplacement.getStateFile(directory))
         && MetadataLogReplacement.readElectionState(directory).isEmpty();

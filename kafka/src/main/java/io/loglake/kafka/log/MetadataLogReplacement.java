@@ -71,8 +71,13 @@ final class MetadataLogReplacement {
     }
   }
 
-  /** Returns no state if the file is missing or malformed. */
+  /** Returns no state if the file is missing or corrupt. Earlier versions wrote no checksum. */
   static Optional<ElectionState> readElectionState(Path directory) throws IOException {
+    if (Files.exists(getStateFile(directory))
+        && ChecksummedJson.hasWrongChecksum(getStateFile(directory))) {
+      LOG.warn("Ignoring the file {}, whose checksum is wrong", getStateFile(directory));
+      return Optional.empty();
+    }
     try {
       return new FileQuorumStateStore(getStateFile(directory).toFile()).readElectionState();
     } catch (RuntimeException exception) {

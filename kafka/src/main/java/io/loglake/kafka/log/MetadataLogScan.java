@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
@@ -24,6 +26,11 @@ final class MetadataLogScan {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataLogScan.class);
 
   private final Path directory;
+  private final LeaderChanges leaderChanges;
+
+  /** The epoch of the last record of each intact snapshot, by its end offset. */
+  private final NavigableMap<Long, Integer> snapshotEpochs = new TreeMap<>();
+
   private final List<Path> corruptSnapshots = new ArrayList<>();
 
   /** The end offset of the last intact snapshot, or 0. */
@@ -44,9 +51,11 @@ final class MetadataLogScan {
 
   MetadataLogScan(Path directory) throws IOException {
     this.directory = directory;
+    leaderChanges = new LeaderChanges(directory);
     for (Path snapshot : MetadataSegments.listSnapshots(directory)) {
       if (isSnapshotIntact(snapshot)) {
         snapshotEndOffset = MetadataSegments.getEndOffset(snapshot);
+        snapshotEpochs.put(snapshotEndOffset, MetadataSegments.getEpoch(snapshot));
       } else {
         corruptSnapshots.add(snapshot);
       }
@@ -141,6 +150,7 @@ final class MetadataLogScan {
           && (batch == null
               || batch.baseOffset() != validEnd.nextOffset()
               || batch.partitionLeaderEpoch() < validEnd.leaderEpoch()
+              || leaderChanges.contradictsEpoch(batch)
               || hasCorruptRaisedEpoch(batch))) {
         invalidSegment = segment;
       }
@@ -160,7 +170,8 @@ final class MetadataLogScan {
 
   /**
    * Each epoch begins with a control batch, and only after the election state has that epoch. The
-   * epoch checkpoint must contradict such a batch too, because no checksum covers either file.
+   * epoch checkpoint must contradict such a batch too, because an earlier version's files have no
+   * checksum.
    */
   private boolean hasCorruptRaisedEpoch(RecordBatch batch) throws IOException {
     int epoch = batch.partitionLeaderEpoch();
@@ -168,7 +179,12 @@ final class MetadataLogScan {
       return false;
     }
     if (!batch.isControlBatch()) {
-      return lastBatchEnd.leaderEpoch() >= 0 && lastBatchEnd.nextOffset() == batch.baseOffset();
+      if (lastBatchEnd.leaderEpoch() >= 0) {
+        return lastBatchEnd.nextOffset() == batch.baseOffset();
+      }
+      // A snapshot has the predecessor of the log's first batch.
+      var snapshot = snapshotEpochs.ceilingEntry(batch.baseOffset());
+      return batch.baseOffset() > 0 && snapshot != null && snapshot.getValue() < epoch;
     }
     return MetadataLogReplacement.readElectionState(directory)
             .filter(state -> state.epoch() < epoch)

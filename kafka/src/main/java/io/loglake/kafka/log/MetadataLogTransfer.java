@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.raft.FileQuorumStateStore;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,9 @@ final class MetadataLogTransfer {
   private static final RpcMethod LIST_FILES = new RpcMethod("kafka.list_metadata_files", true);
   private static final RpcMethod READ_CHUNK = new RpcMethod("kafka.read_metadata_chunk", true);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
-  private static final String NAME_PATTERN = "\\d+\\.log|[\\d-]+\\.checkpoint|partition\\.metadata";
+  private static final String NAME_PATTERN =
+      "\\d+\\.log|[\\d-]+\\.checkpoint|partition\\.metadata|"
+          + Pattern.quote(LeaderChanges.FILE_NAME);
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int MAX_ATTEMPTS = 5;
 

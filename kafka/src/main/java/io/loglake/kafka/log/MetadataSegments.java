@@ -45,6 +45,10 @@ final class MetadataSegments {
     return Snapshots.parse(snapshot).orElseThrow().snapshotId().offset();
   }
 
+  static int getEpoch(Path snapshot) {
+    return Snapshots.parse(snapshot).orElseThrow().snapshotId().epoch();
+  }
+
   /**
    * Visits the records through {@code lastOffset}, and at its position among them those of the last
    * snapshot. Throws at a corrupt batch.

@@ -109,6 +109,7 @@ public final class SegmentFiles {
   /** Ends the log at {@code position} of {@code segment}, whose indexes Kafka then rebuilds. */
   static void truncateLog(Path segment, long position) throws IOException {
     Path directory = Objects.requireNonNull(segment.getParent());
+    ClosedSegments.deleteSizes(directory);
     for (Path later :
         indexSegments(directory).tailMap(getBaseOffset(segment), false).descendingMap().values()) {
       Files.deleteIfExists(getIndexFile(later));

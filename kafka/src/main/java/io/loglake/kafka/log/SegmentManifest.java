@@ -17,9 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The sizes of all data segments after a clean shutdown, kept until the next run begins. Kafka
- * takes whatever segments it finds for the whole log, and a cleanly stopped broker may lead with
- * them. Kafka's broker must not be running during any call.
+ * The sizes of all data segments after a clean shutdown, kept until the next start has compared
+ * them and the {@link ClosedSegments} with the files. Kafka takes whatever segments it finds for
+ * the whole log, and may lead with them. Kafka's broker must not be running during any call.
  */
 public final class SegmentManifest {
   public static final String FILE_NAME = "segment-sizes.v1";
@@ -28,6 +28,9 @@ public final class SegmentManifest {
 
   private final LogDirectory logDirectory;
   private final Path file;
+
+  /** Exists from the detection of lost records without a gap until the next run begins. */
+  private final Path lossMarker;
 
   /** The byte counts by directory name and base offset. */
   private record Content(Map<String, Map<Long, Long>> segmentSizes) {}
@@ -42,6 +45,7 @@ public final class SegmentManifest {
   public SegmentManifest(LogDirectory logDirectory) {
     this.logDirectory = logDirectory;
     file = logDirectory.getPath().resolve(FILE_NAME);
+    lossMarker = logDirectory.getPath().resolve("lost-segments.v1");
   }
 
   /** Writes the manifest if the shutdown was clean. */
@@ -62,12 +66,26 @@ public final class SegmentManifest {
     DurableFiles.writeFile(file, Json.encode(new Content(segmentSizes)));
   }
 
-  /** Compares the segments with the manifest. The metadata log must be intact. */
-  public Damage findDamage() throws IOException {
+  /**
+   * Compares the segments with their recorded sizes. The metadata log must be intact. Without a
+   * gap, the result replaces the manifest, because the repairs that follow may shorten segments.
+   */
+  public Damage checkSegments() throws IOException {
+    Damage damage = findDamage();
+    if (damage.gapOffsets().isEmpty()) {
+      if (damage.hasLostRecords()) {
+        DurableFiles.writeFile(lossMarker, new byte[0]);
+      }
+      deleteFile(file);
+    }
+    return damage;
+  }
+
+  private Damage findDamage() throws IOException {
     Map<TopicPartition, Long> lostOffsets = findLostOffsets();
     Map<TopicPartition, Long> gapOffsets = new HashMap<>();
     if (lostOffsets.isEmpty()) {
-      return new Damage(false, gapOffsets);
+      return new Damage(Files.exists(lossMarker), gapOffsets);
     }
     InSyncHistory history =
         InSyncHistory.readHistory(
@@ -77,7 +95,7 @@ public final class SegmentManifest {
     for (Map.Entry<TopicPartition, Long> lost : lostOffsets.entrySet()) {
       Path directory = logDirectory.getPartitionPath(lost.getKey());
       LOG.error(
-          "A Kafka segment was deleted or truncated after the shutdown: directory={}, baseOffset={}",
+          "A Kafka segment was deleted or truncated: directory={}, baseOffset={}",
           directory,
           lost.getValue());
       if (SegmentFiles.indexSegments(directory).higherKey(lost.getValue()) != null
@@ -94,20 +112,26 @@ public final class SegmentManifest {
    */
   public void removeGapsAndManifest(Damage damage) throws IOException {
     for (Map.Entry<TopicPartition, Long> gap : damage.gapOffsets().entrySet()) {
-      SegmentFiles.deleteSegmentsFrom(logDirectory.getPartitionPath(gap.getKey()), gap.getValue());
+      Path directory = logDirectory.getPartitionPath(gap.getKey());
+      SegmentFiles.deleteSegmentsFrom(directory, gap.getValue());
+      ClosedSegments.deleteSizes(directory);
     }
-    deleteManifest();
+    deleteFile(file);
+    deleteFile(lossMarker);
   }
 
   /** Must precede an intended deletion of segments, which the manifest would report as damage. */
   public void deleteManifestIfUndamaged() throws IOException {
     if (findLostOffsets().isEmpty()) {
-      deleteManifest();
+      deleteFile(file);
+      for (TopicPartition partition : SegmentFiles.listPartitions(logDirectory.getPath())) {
+        ClosedSegments.deleteSizes(logDirectory.getPartitionPath(partition));
+      }
     }
   }
 
-  private void deleteManifest() throws IOException {
-    if (Files.deleteIfExists(file)) {
+  private void deleteFile(Path path) throws IOException {
+    if (Files.deleteIfExists(path)) {
       Utils.flushDir(logDirectory.getPath());
     }
   }
@@ -115,7 +139,13 @@ public final class SegmentManifest {
   /** Returns the base offset of each log's first missing or shorter segment. */
   private Map<TopicPartition, Long> findLostOffsets() throws IOException {
     Map<TopicPartition, Long> lostOffsets = new HashMap<>();
-    for (var recorded : readSizes().entrySet()) {
+    Map<TopicPartition, NavigableMap<Long, Long>> sizes = new HashMap<>(readSizes());
+    for (TopicPartition partition : SegmentFiles.listPartitions(logDirectory.getPath())) {
+      sizes
+          .computeIfAbsent(partition, _ -> new TreeMap<>())
+          .putAll(ClosedSegments.readSizes(logDirectory.getPartitionPath(partition)));
+    }
+    for (var recorded : sizes.entrySet()) {
       var segments = SegmentFiles.indexSegments(logDirectory.getPartitionPath(recorded.getKey()));
       for (Map.Entry<Long, Long> size : recorded.getValue().entrySet()) {
         if (!(segments.get(size.getKey()) instanceof Path segment)

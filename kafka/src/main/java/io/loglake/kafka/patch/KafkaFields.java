@@ -15,8 +15,12 @@ final class KafkaFields {
   }
 
   static void writeField(Object target, String name, Object value) {
+    writeField(target.getClass(), target, name, value);
+  }
+
+  static void writeField(Class<?> declaringClass, Object target, String name, Object value) {
     try {
-      openField(target.getClass(), name).set(target, value);
+      openField(declaringClass, name).set(target, value);
     } catch (ReflectiveOperationException exception) {
       throw new LinkageError("Unsupported Kafka version", exception);
     }

@@ -5,6 +5,7 @@ import static io.loglake.kafka.log.TestMetadataLogs.writeSegment;
 import static io.loglake.kafka.log.TestMetadataLogs.writeSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.kafka.patch.ChecksummedStateStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.message.LeaderChangeMessage;
 import org.apache.kafka.common.metadata.NoOpRecord;
@@ -77,6 +79,50 @@ class MetadataLogScanTest {
   }
 
   @Test
+  void findsAChangedEpochOfARecordedLeaderChange() throws IOException {
+    Path segment = writeSegment(directory, 0);
+    MemoryRecords leaderChange = createLeaderChange(1000, 2);
+    new LeaderChanges(directory).recordBatches(leaderChange.batches());
+    Files.write(segment, Utils.toArray(leaderChange.buffer()));
+    writeElectionEpoch(300);
+    assertThat(scanLog().findCorruptFile()).isEmpty();
+
+    flipBit(segment, EPOCH_BYTE_INDEX);
+    assertThat(scanLog().findCorruptFile()).contains(segment);
+
+    // The recorded batch was not appended, or has been replaced.
+    Files.write(segment, Utils.toArray(createLeaderChange(1001, 3).buffer()));
+    assertThat(scanLog().findCorruptFile()).isEmpty();
+  }
+
+  @Test
+  void findsARaisedEpochOfTheOnlyBatchAfterASnapshot() throws IOException {
+    writeSnapshot(directory, 3, THREE_RECORDS);
+    Path segment = writeSegment(directory, 3, new NoOpRecord());
+    assertThat(scanLog().findCorruptFile()).isEmpty();
+
+    flipBit(segment, EPOCH_BYTE_INDEX);
+
+    assertThat(scanLog().findCorruptFile()).contains(segment);
+  }
+
+  @Test
+  void readsNoChangedElectionStateAfterAFlippedBit() throws IOException {
+    Path file = MetadataLogReplacement.getStateFile(directory);
+    ElectionState state = ElectionState.withElectedLeader(12, 2, Optional.empty(), Set.of(1, 2, 3));
+    new ChecksummedStateStore(file).writeElectionState(state, KRaftVersion.KRAFT_VERSION_0);
+    assertThat(MetadataLogReplacement.readElectionState(directory)).contains(state);
+
+    for (long position = 0; position < Files.size(file); position++) {
+      flipBit(file, position);
+      assertThat(MetadataLogReplacement.readElectionState(directory))
+          .as("position %d", position)
+          .isIn(Optional.empty(), Optional.of(state));
+      flipBit(file, position);
+    }
+  }
+
+  @Test
   void truncatesAnInterruptedWriteOfAnyLength() throws IOException {
     Path segment = writeSegment(directory, 0, THREE_RECORDS);
     byte[] content = Files.readAllBytes(segment);
@@ -138,6 +184,11 @@ class MetadataLogScanTest {
     assertThat(scanLog().trimCorruptPrefix()).isTrue();
     assertThat(scanLog().hasInvalidSegment()).isFalse();
     assertThat(scanLog().getValidEnd().nextOffset()).isEqualTo(3);
+  }
+
+  private static MemoryRecords createLeaderChange(long timeMillis, int epoch) {
+    return MemoryRecords.withLeaderChangeMessage(
+        0, timeMillis, epoch, ByteBuffer.allocate(256), new LeaderChangeMessage());
   }
 
   private void writeElectionEpoch(int epoch) {
