@@ -1,13 +1,19 @@
 package io.loglake.kafka;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import java.io.IOException;
+import java.net.SocketException;
+import java.net.UnknownHostException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** The file system of a Kafka node's data directory. */
@@ -62,6 +68,24 @@ class KafkaDisk {
   /** Returns whether only the reserve is left, which is for replication, metadata and trimming. */
   final boolean isFull() {
     return getUsableBytes() < getReserveBytes();
+  }
+
+  /** Returns whether this disk is full, or {@code failure} is that of a file or its content. */
+  final boolean mayHaveCausedFailure(Throwable failure) {
+    Throwable rootCause = Throwables.getRootCause(failure);
+    if (rootCause instanceof SocketException || rootCause instanceof UnknownHostException) {
+      return isFull();
+    }
+    return isFull()
+        || Throwables.getCausalChain(failure).stream()
+            .anyMatch(
+                cause ->
+                    switch (cause) {
+                      case IOException _, KafkaStorageException _ -> true;
+                      case LogLakeException error ->
+                          error.getErrorCode() == ErrorCode.DATA_CORRUPTED;
+                      default -> false;
+                    });
   }
 
   /** Returns whether replication has used half of the reserve. */

@@ -20,6 +20,7 @@ import io.loglake.kafka.log.PartitionIdRepair;
 import io.loglake.kafka.log.ReplicaRecovery;
 import io.loglake.kafka.log.SegmentFiles;
 import io.loglake.kafka.log.SegmentManifest;
+import io.loglake.kafka.log.SegmentRefill;
 import io.loglake.kafka.log.StrayReplicas;
 import io.loglake.kafka.log.TransactionIndexRepair;
 import io.loglake.kafka.patch.RecordedLogSegments;
@@ -196,7 +197,7 @@ public final class KafkaService implements AutoCloseable {
 
   /**
    * Returns once the broker serves clients, which may need other nodes or disk space. Throws if it
-   * cannot start.
+   * cannot start for another cause than its disk.
    */
   public void waitUntilStarted() {
     Futures.await(firstStart);
@@ -214,8 +215,7 @@ public final class KafkaService implements AutoCloseable {
     Exit.setHaltProcedure(
         (status, _) -> {
           Run current = run;
-          if (current != null
-              && (disk.isFull() || (firstStart.isDone() && current.kafka().hasIoFailure()))) {
+          if (current != null && (disk.isFull() || current.kafka().hasIoFailure())) {
             current.kafka().markAsFailed();
             current.stopRequest().countDown();
           } else {
@@ -263,14 +263,16 @@ public final class KafkaService implements AutoCloseable {
     Supplier<Boolean> override = Suppliers.memoize(recovery::consumeDataLossOverride);
     Supplier<Boolean> acceptsDataLoss = () -> !firstStart.isDone() && override.get();
     Runnable freeSpace = () -> runTask(this::deleteTrimmedSegments);
-    while (!isClosed) {
+    for (boolean isRetry = false; !isClosed; isRetry = true) {
       try {
-        if (firstStart.isDone()) {
+        if (isRetry) {
           Thread.sleep(checkInterval);
           // The last run may have failed because the directory was deleted.
           Files.createDirectories(context.dataDirectory());
           health.waitForDiskProgress();
           health.waitForFreeFiles(freeSpace);
+        }
+        if (firstStart.isDone()) {
           health.waitUntilReachable(
               registration.getLocalBroker(), () -> registryProperty.read().value());
         }
@@ -280,7 +282,7 @@ public final class KafkaService implements AutoCloseable {
           publishShutdown();
         }
       } catch (Exception | InternalError failure) {
-        if (!firstStart.isDone() && !disk.isFull()) {
+        if (!firstStart.isDone() && (isClosed || !disk.mayHaveCausedFailure(failure))) {
           isClosed = true;
           firstStart.completeExceptionally(failure);
         } else if (!isClosed) {
@@ -331,6 +333,11 @@ public final class KafkaService implements AutoCloseable {
     SegmentManifest.Damage damage = manifest.checkSegments();
     if (damage.hasLostRecords()) {
       logDirectory.requireLogRecovery();
+    }
+    if (!damage.gapOffsets().isEmpty()) {
+      new SegmentRefill(logDirectory, tailRecovery, disk::isReserveExhausted)
+          .refillSegments(manifest, recovery.fetchMetadataLogEnds(registry, 0).keySet());
+      damage = manifest.checkSegments();
     }
     boolean isOutdated =
         generation.isDiskOutdated()
@@ -472,7 +479,8 @@ public final class KafkaService implements AutoCloseable {
                 witness,
                 partition -> repair.repairAllSegments(partition, listPeers()) || acceptsDataLoss),
             registry,
-            new StrayReplicas(logDirectory.getPath(), registry.findBrokerId(context.nodeId())),
+            new StrayReplicas(
+                logDirectory.getPath(), registry.findBrokerId(context.nodeId()), catalog),
             new CountDownLatch(1),
             new AtomicBoolean());
     return run;

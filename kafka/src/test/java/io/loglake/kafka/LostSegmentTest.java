@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import io.loglake.kafka.log.ClosedSegments;
 import io.loglake.kafka.log.SegmentFiles;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,9 +80,11 @@ class LostSegmentTest {
   void keepsTheSegmentsAfterAGapIfNoOtherNodeLeads() throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {
       cluster.startControllers();
-      cluster.createTopic(List.of(List.of(1, 2)));
+      cluster.createTopic(Collections.nCopies(2, List.of(1, 2)));
       cluster.stopNodes(3);
-      produceAndStop(cluster, 1);
+      produceAndStop(cluster, 2);
+      byte[] intactLog = readLog(cluster, 2, 1);
+      Files.delete(listSegments(cluster, 1, 1).get(1));
       Files.delete(listSegments(cluster, 1, 0).getFirst());
       Files.delete(listSegments(cluster, 2, 0).getFirst());
       byte[] expectedLog = readLog(cluster, 1, 0);
@@ -92,6 +95,27 @@ class LostSegmentTest {
       cluster.waitUntilReady();
 
       assertThat(readLog(cluster, 1, 0)).as("log of node 1").isNotEmpty().isEqualTo(expectedLog);
+      assertThat(readLog(cluster, 1, 1)).as("log that node 2 has").isEqualTo(intactLog);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "N570", message = "refilled log")
+  void refillsAKeptGapFromANodeThatStartsLater() throws IOException {
+    try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 1)) {
+      cluster.startControllers();
+      cluster.startNodes(2);
+      cluster.createTopic(List.of(List.of(1, 2)));
+      produceAndStop(cluster, 1);
+      byte[] expectedLog = readLog(cluster, 2, 0);
+      Files.delete(listSegments(cluster, 1, 0).get(1));
+      cluster.launchNode(1, Map.of("kafka.accept_data_loss", "true"));
+      cluster.waitUntilReady();
+
+      cluster.startNodes(2);
+
+      cluster.waitForInSyncReplicas(1, 2);
+      assertThat(readLog(cluster, 1, 0)).as("refilled log").isEqualTo(expectedLog);
     }
   }
 

@@ -2,8 +2,10 @@ package io.loglake.kafka;
 
 import static io.loglake.kafka.KafkaTestCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import io.loglake.core.Futures;
 import io.loglake.kafka.log.SegmentFiles;
 import java.io.IOException;
@@ -14,12 +16,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.commons.io.FileUtils;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 /** A start trusts no metadata file or state file of the only controller, node 1. */
 class MetadataRepairTest {
@@ -100,8 +105,7 @@ class MetadataRepairTest {
       String content = readText(name);
       writeText(name, corruption.getValue());
 
-      assertThatThrownBy(() -> Futures.await(cluster.launchNode(1, Map.of()).start()))
-          .hasMessageContaining(getPath(name).toString());
+      launchAndWaitForRetry(getPath(name));
 
       assertThat(readText(name)).isEqualTo(corruption.getValue());
       cluster.stopNodes(1);
@@ -140,6 +144,44 @@ class MetadataRepairTest {
     cluster.startNodes(3);
 
     assertThat(readText(SEGMENT)).contains(TOPIC).doesNotContain("dvents");
+  }
+
+  @Test
+  void startsOnceAFileCanBeWritten() throws IOException {
+    produceAndStop(List.of(1));
+    Path obstacle = Files.createDirectory(getPath("run-id.v1.tmp"));
+    launchAndWaitForRetry(obstacle);
+
+    Files.delete(obstacle);
+
+    cluster.waitUntilReady();
+    cluster.waitForRecordCount(0, 10);
+  }
+
+  /** Two starts of node 1 must fail for {@code file}, without ending the process. */
+  private void launchAndWaitForRetry(Path file) throws IOException {
+    Logger logger = (Logger) LoggerFactory.getLogger(KafkaService.class);
+    ListAppender<ILoggingEvent> appender = new ListAppender<>();
+    appender.list = new CopyOnWriteArrayList<>();
+    appender.start();
+    logger.addAppender(appender);
+    try {
+      CompletableFuture<Void> start = cluster.launchNode(1, Map.of()).start();
+      KafkaTestCluster.waitUntil(
+          "two failures for " + file,
+          () ->
+              start.isDone()
+                  || appender.list.stream()
+                          .map(ILoggingEvent::getThrowableProxy)
+                          .filter(
+                              cause ->
+                                  cause != null && cause.getMessage().contains(file.toString()))
+                          .count()
+                      >= 2);
+      assertThat(start).isNotDone();
+    } finally {
+      logger.detachAppender(appender);
+    }
   }
 
   /** Node 1 stops cleanly, and its machine reboots. */

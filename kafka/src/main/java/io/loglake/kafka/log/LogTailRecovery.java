@@ -209,7 +209,7 @@ public final class LogTailRecovery {
   }
 
   /** {@code leaderEpoch} is that of the batch before {@code nextOffset}, or -1 to match any. */
-  private byte[] fetchBatches(
+  byte[] fetchBatches(
       KafkaRegistry.Broker peer,
       TopicPartition partition,
       int leaderEpoch,

@@ -1,5 +1,6 @@
 package io.loglake.kafka.log;
 
+import com.google.common.collect.Maps;
 import io.loglake.core.DurableFiles;
 import io.loglake.core.Json;
 import java.io.IOException;
@@ -82,7 +83,8 @@ public final class SegmentManifest {
   }
 
   private Damage findDamage() throws IOException {
-    Map<TopicPartition, Long> lostOffsets = findLostOffsets();
+    Map<TopicPartition, Long> lostOffsets =
+        Maps.transformValues(findLostSegments(), NavigableMap::firstKey);
     Map<TopicPartition, Long> gapOffsets = new HashMap<>();
     if (lostOffsets.isEmpty()) {
       return new Damage(Files.exists(lossMarker), gapOffsets);
@@ -122,7 +124,7 @@ public final class SegmentManifest {
 
   /** Must precede an intended deletion of segments, which the manifest would report as damage. */
   public void deleteManifestIfUndamaged() throws IOException {
-    if (findLostOffsets().isEmpty()) {
+    if (findLostSegments().isEmpty()) {
       deleteFile(file);
       for (TopicPartition partition : SegmentFiles.listPartitions(logDirectory.getPath())) {
         ClosedSegments.deleteSizes(logDirectory.getPartitionPath(partition));
@@ -136,9 +138,9 @@ public final class SegmentManifest {
     }
   }
 
-  /** Returns the base offset of each log's first missing or shorter segment. */
-  private Map<TopicPartition, Long> findLostOffsets() throws IOException {
-    Map<TopicPartition, Long> lostOffsets = new HashMap<>();
+  /** Returns the recorded sizes of the missing and the shorter segments, by base offset. */
+  Map<TopicPartition, NavigableMap<Long, Long>> findLostSegments() throws IOException {
+    Map<TopicPartition, NavigableMap<Long, Long>> lostSizes = new HashMap<>();
     Map<TopicPartition, NavigableMap<Long, Long>> sizes = new HashMap<>(readSizes());
     for (TopicPartition partition : SegmentFiles.listPartitions(logDirectory.getPath())) {
       sizes
@@ -150,11 +152,13 @@ public final class SegmentManifest {
       for (Map.Entry<Long, Long> size : recorded.getValue().entrySet()) {
         if (!(segments.get(size.getKey()) instanceof Path segment)
             || Files.size(segment) < size.getValue()) {
-          lostOffsets.putIfAbsent(recorded.getKey(), size.getKey());
+          lostSizes
+              .computeIfAbsent(recorded.getKey(), _ -> new TreeMap<>())
+              .put(size.getKey(), size.getValue());
         }
       }
     }
-    return lostOffsets;
+    return lostSizes;
   }
 
   /** Returns no sizes if the file is missing or malformed. */

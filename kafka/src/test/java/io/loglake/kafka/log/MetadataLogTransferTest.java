@@ -8,8 +8,10 @@ import io.loglake.core.LogLakeException;
 import io.loglake.ingest.KafkaRegistry;
 import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +24,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.LeaderChangeMessage;
 import org.apache.kafka.common.metadata.NoOpRecord;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
@@ -136,6 +139,32 @@ class MetadataLogTransferTest {
     assertThat(getSegment(local, 0)).hasBinaryContent(expected);
   }
 
+  /** Until the result is true, a disk's verification waits for {@code kafka.accept_data_loss}. */
+  @Test
+  @ExpectedFailure(value = "N421", message = "verification continues")
+  void continuesIfTheLongestLogIsCorruptInBatchesThatNoOtherNodeHas() throws IOException {
+    writeSegment(peer, 0, 1, 4);
+    TestMetadataLogs.flipBit(getSegment(peer, 0), RECORD_BYTES * 5L / 2);
+
+    assertThat(copyLatestLog()).as("verification continues").isTrue();
+  }
+
+  @Test
+  void keepsTheLocalLogIfThePeersLastLeaderChangeHasARaisedEpoch() throws IOException {
+    byte[] expected = Files.readAllBytes(getSegment(local, 0));
+    MemoryRecords leaderChange =
+        MemoryRecords.withLeaderChangeMessage(
+            0, 0, 1, ByteBuffer.allocate(256), new LeaderChangeMessage());
+    new LeaderChanges(Files.createDirectories(getLogPath(peer)))
+        .recordBatches(leaderChange.batches());
+    leaderChange.batches().forEach(batch -> batch.setPartitionLeaderEpoch(3));
+    Files.write(getSegment(peer, 0), Utils.toArray(leaderChange.buffer()));
+
+    copyLatestLog();
+
+    assertThat(getSegment(local, 0)).hasBinaryContent(expected);
+  }
+
   @Test
   void keepsTheLocalLogIfThePeersSnapshotIsCorrupt() throws IOException {
     byte[] expected = Files.readAllBytes(getSegment(local, 0));
@@ -177,8 +206,8 @@ class MetadataLogTransferTest {
     assertThat(local.readPartitionId(partition).topicId()).isEqualTo(topicId);
   }
 
-  private void copyLatestLog() throws IOException {
-    local.copyLatestMetadataLog(
+  private boolean copyLatestLog() throws IOException {
+    return local.copyLatestMetadataLog(
         Map.of(PEER, peer.readLogEnd(Topic.CLUSTER_METADATA_TOPIC_PARTITION)));
   }
 

@@ -2,6 +2,7 @@ package io.loglake.kafka.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.catalog.state.LocalCatalog;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -22,12 +23,14 @@ import org.junit.jupiter.api.io.TempDir;
 class StrayReplicasTest {
   private static final Uuid TOPIC_ID = Uuid.randomUuid();
 
+  private final LocalCatalog catalog = new LocalCatalog();
+
   @TempDir private Path logPath;
 
   @Test
   void deletesAMovedReplicaOnceAllOthersAreInSync() throws IOException {
     Path segment = createStraySegment(TOPIC_ID);
-    StrayReplicas strays = new StrayReplicas(logPath, 1);
+    StrayReplicas strays = new StrayReplicas(logPath, 1, catalog);
 
     strays.deleteObsoleteReplicas(createImage(List.of(2, 3, 4), List.of(2, 3)), 0);
     strays.deleteObsoleteReplicas(createImage(List.of(1, 2, 3), List.of(1, 2, 3)), 0);
@@ -55,12 +58,32 @@ class StrayReplicasTest {
     Path withoutId = createStraySegment(TOPIC_ID);
     Files.delete(withoutId.resolveSibling("partition.metadata"));
 
-    new StrayReplicas(logPath, 1)
+    new StrayReplicas(logPath, 1, catalog)
         .deleteObsoleteReplicas(createImage(List.of(2, 3, 4), List.of(2, 3, 4)), 0);
 
     assertThat(deleted.getParent()).doesNotExist();
     assertThat(List.of(uncommitted, unknown, withoutId))
         .allSatisfy(segment -> assertThat(segment).isNotEmptyFile());
+  }
+
+  @Test
+  void deletesATopicWhoseDeletionOnlyAnotherNodeHasSeen(@TempDir Path otherLogPath)
+      throws IOException {
+    Path segment = createStraySegment(TOPIC_ID);
+    StrayReplicas strays = new StrayReplicas(logPath, 1, catalog);
+    StrayReplicas otherStrays = new StrayReplicas(otherLogPath, 2, catalog);
+    otherStrays.deleteObsoleteReplicas(createImage(List.of(1, 2), List.of(2)), 0);
+    strays.deleteObsoleteReplicas(TopicsImage.EMPTY, 2);
+    assertThat(segment).isNotEmptyFile();
+
+    TestMetadataLogs.writeSegment(
+        otherLogPath.resolve("__cluster_metadata-0"),
+        1,
+        new RemoveTopicRecord().setTopicId(TOPIC_ID));
+    otherStrays.deleteObsoleteReplicas(TopicsImage.EMPTY, 1);
+    strays.deleteObsoleteReplicas(TopicsImage.EMPTY, 2);
+
+    assertThat(segment.getParent()).doesNotExist();
   }
 
   private Path createStraySegment(Uuid topicId) throws IOException {
