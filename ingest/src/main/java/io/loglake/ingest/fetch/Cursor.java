@@ -21,6 +21,7 @@ final class Cursor {
 
   final TopicPartition partition;
   final HeaderConfirmation confirmation = new HeaderConfirmation();
+  final RemovedBatches removedBatches = new RemovedBatches();
   long offset;
 
   int lastEpoch;
@@ -162,6 +163,7 @@ final class Cursor {
   /** Resets the state of the failures and probes at {@link #offset}. */
   void recordSuccess() {
     confirmation.clearResponses();
+    removedBatches.clearResponses();
     completedProbes.clear();
     missingOffsetEpoch = -1;
     hasReportedSuccess = true;

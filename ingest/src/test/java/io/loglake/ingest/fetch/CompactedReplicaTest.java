@@ -47,7 +47,6 @@ class CompactedReplicaTest {
     "0:a 8:T 9:commit, 0:a 1:X 8:T 9:commit",
     "0:a 8:T 9:commit, 0:a 1:V 2:W 3:X 4:Y 5:Z 8:T 9:commit"
   })
-  @ExpectedFailure(value = "N410", message = "visible offsets")
   void hidesATransactionalBatchThatAnotherReplicaHasRemoved(String leaderLog, String followerLog)
       throws IOException {
     startBroker(parseTransactions(leaderLog));
@@ -87,7 +86,6 @@ class CompactedReplicaTest {
 
   /** The leader's first response has no gap, so no follower is asked. */
   @Test
-  @ExpectedFailure(value = "N410", message = "visible offsets")
   void hidesATransactionalBatchThatOnlyTheLeaderHas() throws IOException {
     startBroker(parseTransactions("0:a 1:V 2:W 3:X 8:T 9:commit"));
     startBroker(parseTransactions("0:a 8:T 9:commit"));
@@ -95,6 +93,34 @@ class CompactedReplicaTest {
     assertThat(fetchVisibleOffsets(new SourcePosition("", 0, -1)))
         .as("visible offsets")
         .containsExactly(0L, 8L);
+  }
+
+  /** A committed transaction of X and T leaves the same log, if compaction removes others' keys. */
+  @Test
+  @ExpectedFailure(value = "N410", message = "visible offsets")
+  void hidesATransactionalBatchWhoseMarkerTheOnlyReplicaMissed() throws IOException {
+    startBroker(parseTransactions("0:a 1:X 8:T 9:commit"));
+
+    assertThat(fetchVisibleOffsets(new SourcePosition("", 0, -1)))
+        .as("visible offsets")
+        .containsExactly(0L, 8L);
+  }
+
+  /** A gap separates X from its marker, and one base offset of the leader is corrupt. */
+  @ParameterizedTest
+  @CsvSource({
+    "0:a 7:b 2:X 8:T 9:commit, 2",
+    "0:a 7:b 2:X 8:T 9:commit, 3",
+    "0:a 1:b 5:X 8:T 9:commit, 5",
+    "0:a 1:b 0:X 8:T 9:commit, 5"
+  })
+  void keepsATransactionalBatchBeforeAGapThatNoReplicaHasRemoved(String leaderLog, int batchCount)
+      throws IOException {
+    startBroker(parseTransactions(leaderLog)).maxBatchCount = batchCount;
+    startBroker(parseTransactions("0:a 1:b 2:X 8:T 9:commit"));
+    startBroker(parseTransactions("0:a 1:b 2:X 8:T 9:commit"));
+
+    assertThat(fetchVisibleOffsets(new SourcePosition("", 0, -1))).containsExactly(0L, 1L, 2L, 8L);
   }
 
   /** The leader passes over batch X, whose base offset is corrupt. */
@@ -176,7 +202,7 @@ class CompactedReplicaTest {
                 Compression.NONE,
                 PRODUCER_ID,
                 PRODUCER_EPOCH,
-                0,
+                value,
                 0,
                 new SimpleRecord(new byte[] {(byte) value}))
             .firstBatch()
