@@ -34,3 +34,5 @@ Six rounds of crashes under load lost and repeated none of 87,072. There librdka
 **Remainder, by reasoning.** The leader cannot tell a retry of batch 2 from that of a forgotten producer. A client that retried batch 2 while batch 1 was still in flight to another node would pass. No run showed that.
 
 **Retest** (independent model tester, late fixes). None of 173,976 records was lost, repeated or failed through full disks, SIGTERM and SIGKILL. Very many forgotten producers stall: [N327](bug-N327-forgotten-producers-stall.md).
+
+**Open with other Kafka clusters.** `UnknownProducersTest.refusesALaterBatchOfANewProducerWithoutThePatch` appends to Kafka's own log, and is expected to fail.

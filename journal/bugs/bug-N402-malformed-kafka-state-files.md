@@ -10,6 +10,9 @@
 
 **Test.** `MetadataRepairTest.startsWithMalformedStateFilesAndAnInterruptedWrite`, `startsWithChangedIdsInStateFiles`.
 
-**Cost.** After `meta.properties`, and after `quorum-state` on one of three controllers, which could otherwise vote twice, the node waits until others lead its partitions. A changed but well-formed `quorum-state` is not detected, nor are changed ids before this version has started once.
+**Cost.** After `meta.properties`, and after `quorum-state` on one of three controllers, which could otherwise vote twice, the node waits until others lead its partitions. Changes are not detected before this version has started once.
 
 **Retest** (independent model tester, Kafka disks). Malformed `quorum-state` and `meta.properties` on one node were repaired. A changed but well-formed leader id ended the process once.
+
+**Remainder, fixed.** A changed but well-formed `quorum-state` was trusted. `ChecksummedStateStore` now adds a checksum field, which Kafka ignores. A wrong checksum counts as a malformed file, and so does a missing file beside `leader-changes.v1`.
+A second file was rejected, because the two could not be replaced atomically. Tests: `MetadataLogScanTest.readsNoChangedElectionStateAfterAFlippedBit`, `MetadataRepairTest.startsWithChangedIdsInStateFiles` and `MetadataLogTransferTest.findsAMissingElectionStateOnlyAfterAnElection`.

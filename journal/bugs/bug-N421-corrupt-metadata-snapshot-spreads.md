@@ -13,3 +13,6 @@
 **Cost.** A verification waits while the longest metadata log has no intact copy. A running node does not validate its snapshots, so a broker that fetches a corrupt one through Raft repairs it only at its next start.
 
 **Retest** (independent model tester, Kafka disks). Corrupt batches and snapshots on two nodes lost nothing. It found the remainder N526, and N527.
+
+**Open.** A verification waits for `kafka.accept_data_loss` if the longest log is corrupt in batches that no other node has. One controller commits nothing alone, but the others may have been rolled back, so those batches may be committed.
+`MetadataLogTransferTest.continuesIfTheLongestLogIsCorruptInBatchesThatNoOtherNodeHas` is expected to fail.

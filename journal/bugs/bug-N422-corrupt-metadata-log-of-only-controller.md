@@ -10,6 +10,9 @@
 
 **Test.** `MetadataRepairTest.repairsAMetadataBatchAndADirectoryFromTheBrokers`, `refusesToStartWithoutAnIntactCopy`.
 
-**Cost.** Every start reads the metadata log. A single Kafka node whose log is corrupt after its last snapshot exits instead of losing topics. So does one whose file system, in a power failure, kept a later batch of a write and not an earlier one.
+**Cost.** Every start reads the metadata log. A single Kafka node whose log is corrupt after its last snapshot starts no Kafka instead of losing topics. Nor does one whose file system, in a power failure, kept a later batch of a write and not an earlier one.
 
 **Retest** (independent model tester, Kafka disks). The original case passes, as do a single node's trimming of a corrupt prefix and `kafka.accept_data_loss`.
+
+**Remainder, fixed.** That node exited, so a cluster of one process could not even answer queries. It now stays unready, logs the file's name and tries again, as a node with peers does.
+`refusesToStartWithoutAnIntactCopy` expected the exit; it now requires two failed starts that name the file and leave it unchanged.

@@ -12,6 +12,8 @@ The restart waits until 32 files can be open at once, which tests both resources
 **Test.** `FailedRecoveryTest.startsAgainAfterAFileCannotBeCreated`, whose JVM halts without the fix, and `startsAgainAfterItsDirectoryWasRemoved`. On three nodes under Java and librdkafka producers, one lacked inodes and the other two descriptors,
 in turn for 30 s. No process ended, each node was in sync within 6 s afterwards, and each of 39,867 records was stored once.
 
-**Cost.** A disk that has failed for good no longer ends the process; the node stays unready and logs the cause. Before Kafka's first start, and after a fatal fault without an I/O error, the process still exits.
+**Cost.** A disk that has failed for good no longer ends the process; the node stays unready and logs the cause. After a fatal fault without an I/O error, the process still exits.
 
 **Retest** (independent model tester, Kafka). Under descriptor and inode limits no process ended, and the nodes were ready within 6 s.
+
+**Remainder, fixed.** An I/O error before Kafka first served still ended the process. That start is now repeated like a later one. A wrong setting or an unusable port still ends the process. Test: `MetadataRepairTest.startsOnceAFileCanBeWritten`.

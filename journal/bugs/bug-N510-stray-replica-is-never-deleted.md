@@ -13,6 +13,10 @@ A directory with an unknown id or none stays, because in N403 and N423 it had th
 
 **Cost.** A run with a stray directory reads its metadata log once more.
 
-**Limits.** The directory of a deleted topic stays if the node's metadata log no longer has the deletion. So does an old replica of a partition that has been assigned to the node again.
+**Remainder, fixed.** The directory of a deleted topic stayed if the node's metadata log no longer had the deletion. Every running node now stores the ids of committed deletions in the catalog.
+An id that is merely absent from the metadata still proves nothing, because the metadata may have been lost. Test: `StrayReplicasTest.deletesATopicWhoseDeletionOnlyAnotherNodeHasSeen`.
+It costs one read of the metadata log at each start and each deletion, and one catalog write.
+
+**Limits.** The catalog keeps the last 4,000 deletions. An old replica of a partition that has been assigned to the node again stays until its topic is deleted.
 
 **Retest** (independent model tester, Kafka). A node deleted the strays of a topic that was re-created while it was down. No stray with the only records was deleted.

@@ -18,6 +18,29 @@ Kafka's recovery points would show only a lost end. Offsets alone cannot show a 
 
 **Cost.** One file per shutdown, and one `stat` per segment at a shutdown and a start. A damaged node recovers all its logs. Two nodes with gaps can wait for each other until `kafka.accept_data_loss`.
 
-**Limits.** A first or middle segment that is lost while Kafka runs, or after a crash, is not detected. After the shutdown of a version without the manifest, only a lost end is, by its recovery point, and stopped nodes are still skipped.
+**Limit.** After the shutdown of a version without the manifest, only a lost end is detected, by its recovery point, and stopped nodes are still skipped.
 
 **Retest** (independent model tester, Kafka). Clean restarts, reboots and a full disk under producers and trimming gave no false report of damage. It found the regression N570. The cases of N526 and N527 pass.
+
+## After a crash, and while Kafka runs
+
+**Cause.** Only a clean shutdown recorded the segments.
+
+**Fix.** Each log's directory has a checksummed list of its closed segments (`ClosedSegments`). `RecordedLogSegments` deletes it durably before Kafka removes or replaces a segment, and writes it again from memory within about 100 ms.
+A difference is therefore damage at any moment, and a file that vanishes while it is open is found at the next start. The list's name ends in `.deleted`, so every Kafka, also that of an earlier version, removes it before its recovery changes a segment.
+A start first tries to [copy the segment](bug-N570-gap-deletes-the-only-copies.md).
+
+| Option | Verdict |
+|---|---|
+| Record the sizes periodically, without the hook | A crash after a trim would report damage on all replicas, and stop ingest |
+| Compare the first segment with the start offset | Its checkpoints trail the trim in the same way |
+| Rewrite the list before each removal | Two syncs for each trimmed segment under the log's lock, and impossible on a full disk |
+
+**A false report, found by reading.** A verification could shorten a segment while `segment-sizes.v1` existed, so a restart during it reported damage. A start now replaces that file by its result, `lost-segments.v1`, before any repair.
+
+**Test.** `SegmentManifestTest`, `LostSegmentTest.copiesAFirstAndAMiddleSegmentAfterACrash`.
+
+**Cost.** Two syncs under the log's lock after each roll or trim, and one before a trim.
+
+**Open.** A log has no list for about 100 ms after a trim, a truncation or a compaction, and from Kafka's loading of it until the broker serves. The list lacks a segment for as long after its roll. A segment that vanishes after a crash in those moments is not detected:
+`SegmentManifestTest.findsASegmentThatVanishesAfterACrashDuringTrimming` is expected to fail.

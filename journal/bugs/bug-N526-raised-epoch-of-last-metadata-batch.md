@@ -13,4 +13,7 @@ The existing repair then restores the header, or replaces the log. Always applyi
 
 **Cost.** One read of `quorum-state` for each epoch in the log.
 
-**Limits.** Undetected: a last control batch raised to at most the epoch of `quorum-state`, and the only batch of a log.
+**Remainder, fixed.** That missed a last control batch raised to at most the epoch of `quorum-state`, and the only batch of a log. `LeaderChanges` now stores the epoch of each control batch with a checksum, before its append, and a copy of the log includes that file.
+An entry names its batch by offset and checksum, so after a crash, a truncation or a rollback it matches nothing, and cannot report false damage. A log's first data batch must not exceed the epoch of the snapshot that has its predecessor.
+Tests: `MetadataLogScanTest.findsAChangedEpochOfARecordedLeaderChange`, `findsARaisedEpochOfTheOnlyBatchAfterASnapshot` and `MetadataLogTransferTest.keepsTheLocalLogIfThePeersLastLeaderChangeHasARaisedEpoch`.
+It costs two syncs for each election. A control batch that an earlier version appended has only the first check.

@@ -13,3 +13,9 @@
 **Cost.** Such a start waits up to 15 s for an answer about the leaders. A gap that is kept is not refilled, even from an intact node that starts later, so its records are unreadable while this node leads.
 
 **Retest** (independent model tester, last fixes). The original case lost 0 of 1,450 records.
+
+**Remainder, partly fixed.** Before it waits or keeps a gap, a start copies each lost segment from any node that answers within 5 s, also from one that is itself waiting (`SegmentRefill`). The copy must have consecutive offsets,
+the local leader epochs and the recorded size, so a compacted log usually still takes the earlier path. Two nodes with different gaps no longer wait for each other. Test: the second partition of `keepsTheSegmentsAfterAGapIfNoOtherNodeLeads`.
+
+**Open.** With `kafka.accept_data_loss`, a gap is not refilled from a node that starts later. Kafka cannot insert a segment into an open log, and a remembered gap would make the next ordinary start wait again.
+`LostSegmentTest.refillsAKeptGapFromANodeThatStartsLater` is expected to fail.

@@ -54,9 +54,9 @@ because a copy can hold that of the run before. Test: `keepsMetadataWithoutATopi
 Closes N402, N403, N420 to N423. The rule above took the disk's own metadata for intact. Now, before any other check:
 
 1. `MetadataLogScan` validates each batch of each snapshot and segment: checksum, consecutive offsets, rising epochs, a snapshot's footer. It validates each copy from a peer too.
-2. `MetadataLogRepair` restores headers, overwrites batches from peers, replaces the log, or trims a prefix that a snapshot covers, in that order. Otherwise the node waits, or exits if it is alone.
+2. `MetadataLogRepair` restores headers, overwrites batches from peers, replaces the log, or trims a prefix that a snapshot covers, in that order. Otherwise the node waits.
 3. `PartitionIdRepair` compares the directories with that log.
-4. `SegmentManifest` compares the data segments with their sizes at the last clean shutdown ([N525](../bugs/bug-N525-segments-lost-after-a-clean-stop.md)).
+4. `SegmentManifest` compares the data segments with their recorded sizes ([N525](../bugs/bug-N525-segments-lost-after-a-clean-stop.md)).
 
 A repair that is not exact removes the clean-shutdown file, so the rule above decides whether the disk may start alone.
 

@@ -37,14 +37,15 @@ public final class MetadataLogRepair {
     directory = logDirectory.getPartitionPath(CLUSTER_METADATA_TOPIC_PARTITION);
   }
 
-  /** Returns whether the file with this node's vote is corrupt. */
+  /** Returns whether the file with this node's vote is corrupt, or missing after an election. */
   public boolean isElectionStateCorrupt() throws IOException {
-    return Files.exists(MetadataLogReplacement.getStateFile(directory))
+    return (Files.exists(MetadataLogReplacement.getStateFile(directory))
+            || Files.exists(directory.resolve(LeaderChanges.FILE_NAME)))
         && MetadataLogReplacement.readElectionState(directory).isEmpty();
   }
 
   public void deleteElectionState() throws IOException {
-    Files.delete(MetadataLogReplacement.getStateFile(directory));
+    Files.deleteIfExists(MetadataLogReplacement.getStateFile(directory));
   }
 
   /** Without an intact copy, waits for one, or throws if {@code registry} has no other node. */

@@ -152,9 +152,7 @@ class MetadataLogTransferTest {
   @Test
   void keepsTheLocalLogIfThePeersLastLeaderChangeHasARaisedEpoch() throws IOException {
     byte[] expected = Files.readAllBytes(getSegment(local, 0));
-    MemoryRecords leaderChange =
-        MemoryRecords.withLeaderChangeMessage(
-            0, 0, 1, ByteBuffer.allocate(256), new LeaderChangeMessage());
+    MemoryRecords leaderChange = createLeaderChange();
     new LeaderChanges(Files.createDirectories(getLogPath(peer)))
         .recordBatches(leaderChange.batches());
     leaderChange.batches().forEach(batch -> batch.setPartitionLeaderEpoch(3));
@@ -163,6 +161,16 @@ class MetadataLogTransferTest {
     copyLatestLog();
 
     assertThat(getSegment(local, 0)).hasBinaryContent(expected);
+  }
+
+  @Test
+  void findsAMissingElectionStateOnlyAfterAnElection() throws IOException {
+    MetadataLogRepair repair = new MetadataLogRepair(local, null, null);
+    assertThat(repair.isElectionStateCorrupt()).isFalse();
+
+    new LeaderChanges(getLogPath(local)).recordBatches(createLeaderChange().batches());
+
+    assertThat(repair.isElectionStateCorrupt()).isTrue();
   }
 
   @Test
@@ -204,6 +212,11 @@ class MetadataLogTransferTest {
     TopicPartition partition = new TopicPartition("events", 0);
     assertThat(SegmentFiles.listPartitions(local.getPath())).containsExactly(partition);
     assertThat(local.readPartitionId(partition).topicId()).isEqualTo(topicId);
+  }
+
+  private static MemoryRecords createLeaderChange() {
+    return MemoryRecords.withLeaderChangeMessage(
+        0, 0, 1, ByteBuffer.allocate(256), new LeaderChangeMessage());
   }
 
   private boolean copyLatestLog() throws IOException {

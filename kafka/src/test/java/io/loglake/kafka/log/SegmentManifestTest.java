@@ -6,6 +6,7 @@ import io.loglake.kafka.patch.RecordedLogSegments;
 import io.loglake.rpc.NettyRpcClient;
 import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcOptions;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +73,16 @@ class SegmentManifestTest {
 
     Files.write(getSegment(0), new byte[1]);
     assertThat(hasLostRecords()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(value = "N525", message = "lost records")
+  void findsASegmentThatVanishesAfterACrashDuringTrimming() throws IOException {
+    trimLog(1);
+
+    Files.delete(getSegment(1));
+
+    assertThat(hasLostRecords()).as("lost records").isTrue();
   }
 
   @Test
