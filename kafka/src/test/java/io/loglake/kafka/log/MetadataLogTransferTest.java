@@ -99,7 +99,11 @@ class MetadataLogTransferTest {
           if (callCount == 3) {
             Files.delete(getSegment(peer, 0));
             writeSegment(peer, baseOffset, 2, 4);
-            TestMetadataLogs.writeSnapshot(getLogPath(peer), baseOffset);
+            // Only a control batch can have a later epoch than the snapshot before it.
+            Path snapshot = TestMetadataLogs.writeSnapshot(getLogPath(peer), baseOffset);
+            Files.move(
+                snapshot,
+                snapshot.resolveSibling("%020d-%010d.checkpoint".formatted(baseOffset, 2)));
           }
         };
 
