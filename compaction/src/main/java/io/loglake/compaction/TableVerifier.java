@@ -19,6 +19,7 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.LongVector;
 import io.loglake.format.DataFileReader;
+import io.loglake.format.FileChecksum;
 import io.loglake.format.RowChecksum;
 import io.loglake.format.SortKeys;
 import java.util.ArrayList;
@@ -144,7 +145,17 @@ public final class TableVerifier {
 
   /** Returns the first failure of each kind of check. */
   private List<String> verifyFile(TableSchema schema, DataFile file) {
-    return verifyObject(file.path(), problems -> verifyRows(schema, file, problems));
+    return verifyObject(
+        file.path(),
+        problems -> {
+          verifyRows(schema, file, problems);
+          // The check of the replicas has covered every byte on blob nodes.
+          if (!(store instanceof BlobObjectStore) && FileChecksum.hasMismatch(store, file)) {
+            problems.put(
+                "The footer, an index or a page header differs from the file's checksum",
+                "sizeBytes=" + file.sizeBytes());
+          }
+        });
   }
 
   private List<String> verifyObject(String path, Consumer<Map<String, String>> contentCheck) {

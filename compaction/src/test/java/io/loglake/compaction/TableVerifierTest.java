@@ -74,6 +74,24 @@ class TableVerifierTest {
   }
 
   @Test
+  void reportsACorruptByteAtAnyOffset() {
+    DataFile file = harness.appendRows(10, NOW_MILLIS);
+    byte[] content = await(harness.store.readObject(file.path()));
+
+    for (int offset = 0; offset < content.length; offset++) {
+      byte[] corrupt = content.clone();
+      corrupt[offset] ^= 1;
+      await(harness.store.deleteObject(file.path()));
+      await(harness.store.writeObject(file.path(), corrupt));
+
+      assertThat(harness.verifyTable().problems())
+          .as("offset=%d, sizeBytes=%d", offset, content.length)
+          .isNotEmpty()
+          .allMatch(problem -> problem.contains(file.path()));
+    }
+  }
+
+  @Test
   void reportsDuplicateOffsetsAndWrongCatalogEntry() {
     DataFile file = harness.appendRows(10, NOW_MILLIS);
     String path = harness.catalog.allocateFilePath(harness.tableId);

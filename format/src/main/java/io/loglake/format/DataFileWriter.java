@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
@@ -30,6 +31,7 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
@@ -376,15 +378,15 @@ public final class DataFileWriter {
                 .writePageIndex(
                     chunks.get(chunk).offset(), index.getPages(), trailer, trailerOffset));
       }
-      FileDirectory directory =
-          new FileDirectory(
-              chunks,
-              index.writeSegments(writers, chunks, trailer, trailerOffset, codec),
-              secondaryIndexes);
-      int directoryStart = trailer.size();
-      directory.write(trailer, codec);
-      writeFooter(columnChunks, trailerOffset + directoryStart, trailer);
-      footerBytes = trailer.size() - directoryStart;
+      List<FileDirectory.Segment> segments =
+          index.writeSegments(writers, chunks, trailer, trailerOffset, codec);
+      footerBytes =
+          writeTail(
+              Lists.transform(parts, ByteBuffer::wrap),
+              trailer,
+              checksum -> new FileDirectory(chunks, segments, secondaryIndexes, checksum),
+              createMetadata(columnChunks),
+              codec);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -428,8 +430,7 @@ public final class DataFileWriter {
         });
   }
 
-  private void writeFooter(List<ColumnChunk> chunks, long directoryOffset, ByteSink sink)
-      throws IOException {
+  private FileMetaData createMetadata(List<ColumnChunk> chunks) {
     RowGroup rowGroup =
         new RowGroup(
                 chunks,
@@ -439,17 +440,38 @@ public final class DataFileWriter {
                 rowCount)
             .setFile_offset(MAGIC.length)
             .setTotal_compressed_size(getSizeBytes());
-    FileMetaData metadata =
-        new FileMetaData(
-                2, ParquetSchema.createElements(schema.columns()), rowCount, List.of(rowGroup))
-            .setCreated_by(
-                "loglake version %d.0.0 (build 0)".formatted(FileDirectory.FORMAT_VERSION))
-            .setColumn_orders(
-                Collections.nCopies(chunks.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
-    writeFooter(metadata, directoryOffset, sink);
+    return new FileMetaData(
+            2, ParquetSchema.createElements(schema.columns()), rowCount, List.of(rowGroup))
+        .setCreated_by("loglake version %d.0.0 (build 0)".formatted(FileDirectory.FORMAT_VERSION))
+        .setColumn_orders(
+            Collections.nCopies(chunks.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
   }
 
-  static void writeFooter(FileMetaData metadata, long directoryOffset, ByteSink sink)
+  /**
+   * Appends the directory and the Parquet footer to {@code trailer}, which follows {@code parts} in
+   * the file, and returns their size. {@code directoryFactory} receives the {@link FileChecksum}.
+   */
+  static int writeTail(
+      List<ByteBuffer> parts,
+      ByteSink trailer,
+      Function<OptionalLong, FileDirectory> directoryFactory,
+      FileMetaData metadata,
+      PageCodec codec)
+      throws IOException {
+    int directoryStart = trailer.size();
+    ByteSink footer = new ByteSink();
+    writeFooter(
+        metadata, parts.stream().mapToLong(ByteBuffer::remaining).sum() + directoryStart, footer);
+    CRC32 checksum = new CRC32();
+    parts.forEach(checksum::update);
+    checksum.update(trailer.getArray(), 0, trailer.size());
+    checksum.update(footer.getArray(), 0, footer.size());
+    directoryFactory.apply(OptionalLong.of(checksum.getValue())).write(trailer, codec);
+    trailer.write(footer.getArray(), 0, footer.size());
+    return trailer.size() - directoryStart;
+  }
+
+  private static void writeFooter(FileMetaData metadata, long directoryOffset, ByteSink sink)
       throws IOException {
     metadata.setKey_value_metadata(
         List.of(

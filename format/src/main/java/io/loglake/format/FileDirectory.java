@@ -10,14 +10,20 @@ import io.loglake.format.encoding.ByteSource;
 import io.loglake.format.encoding.PageCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /**
  * The root of a file's index, which precedes the Parquet footer. See
  * docs/internals/storage-format.md.
+ *
+ * @param fileChecksum see {@link FileChecksum}; the directory of an older file ends before it
  */
 record FileDirectory(
-    List<Chunk> chunks, List<Segment> segments, SecondaryIndexes secondaryIndexes) {
+    List<Chunk> chunks,
+    List<Segment> segments,
+    SecondaryIndexes secondaryIndexes,
+    OptionalLong fileChecksum) {
   static final int FORMAT_VERSION = 1;
   private static final int MAGIC = 0x58494C4C; // "LLIX"
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
@@ -71,9 +77,8 @@ record FileDirectory(
               segment.times.maxMillis())
           .forEach(sink::writeVarLong);
     }
-    if (!secondaryIndexes.equals(SecondaryIndexes.NONE)) {
-      secondaryIndexes.write(sink);
-    }
+    secondaryIndexes.write(sink);
+    fileChecksum.ifPresent(sink::writeVarLong);
     byte[] block = codec.finishBlock();
     target.writeInt(MAGIC);
     target.writeInt(FORMAT_VERSION);
@@ -124,6 +129,14 @@ record FileDirectory(
         segments,
         source.getPosition() < endPosition
             ? SecondaryIndexes.read(source, endPosition)
-            : SecondaryIndexes.NONE);
+            : SecondaryIndexes.NONE,
+        source.getPosition() < endPosition
+            ? OptionalLong.of(source.readVarLong())
+            : OptionalLong.empty());
+  }
+
+  /** Returns the stored size of the directory at the start of {@code tail}. */
+  static int readSizeBytes(byte[] tail) {
+    return HEADER_BYTES + (int) ByteSink.INTS.get(tail, HEADER_BYTES - Integer.BYTES);
   }
 }

@@ -15,6 +15,7 @@ import io.loglake.format.encoding.ParquetSchema;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class IndexRebuilder {
   private static final ReadPriority PRIORITY = ReadPriority.BACKGROUND;
 
+  private final ObjectStore store = new MemoryObjectStore();
   private final DataFile file;
   private final byte[] content;
   private final DataFileReader reader;
@@ -43,20 +45,25 @@ public final class IndexRebuilder {
   public IndexRebuilder(EncodedFile source) {
     file = source.file();
     content = source.content();
-    ObjectStore store = new MemoryObjectStore();
     Futures.await(store.writeObject(file.path(), content));
     reader = Futures.await(DataFileReader.open(store, file, PRIORITY));
     pages = Futures.await(reader.findPages(BucketRange.ALL, PRIORITY));
   }
 
-  /** Returns null if the file's columns differ from those of {@code schema}. */
+  /**
+   * Returns null if the file's columns differ from those of {@code schema}, or if it has corrupt
+   * bytes outside its pages, which the copy's checksum would hide.
+   */
   public @Nullable EncodedFile tryCopyFile(
       TableSchema schema, int level, Supplier<String> pathAllocator) {
+    pages.forEach(page -> fetchPage(schema.columns(), page).verifyPages());
+    if (FileChecksum.hasMismatch(store, file)) {
+      return null;
+    }
     FileMetaData metadata = PageCodec.decode(file.path(), _ -> readFooter());
     if (!metadata.getSchema().equals(ParquetSchema.createElements(schema.columns()))) {
       return null;
     }
-    pages.forEach(page -> fetchPage(schema.columns(), page).verifyPages());
     RowGroup rowGroup = metadata.getRow_groups().getFirst();
     int tailOffset = content.length - file.footerBytes();
     ByteSink trailer = new ByteSink();
@@ -67,11 +74,17 @@ public final class IndexRebuilder {
             trailer,
             tailOffset,
             rowGroup.getFile_offset() + rowGroup.getTotal_compressed_size());
-    int directoryStart = trailer.size();
+    FileDirectory directory = reader.getDirectory();
+    int footerBytes;
     try (PageCodec codec = PageCodec.acquire()) {
-      new FileDirectory(reader.getDirectory().chunks(), reader.getDirectory().segments(), indexes)
-          .write(trailer, codec);
-      DataFileWriter.writeFooter(metadata, (long) tailOffset + directoryStart, trailer);
+      footerBytes =
+          DataFileWriter.writeTail(
+              List.of(ByteBuffer.wrap(content, 0, tailOffset)),
+              trailer,
+              checksum ->
+                  new FileDirectory(directory.chunks(), directory.segments(), indexes, checksum),
+              metadata,
+              codec);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -83,7 +96,7 @@ public final class IndexRebuilder {
             level,
             file.rowCount(),
             copy.length,
-            trailer.size() - directoryStart,
+            footerBytes,
             file.buckets(),
             file.times(),
             file.rowChecksum(),
