@@ -24,10 +24,12 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -44,6 +46,8 @@ class StreamedColumnTest {
           List.of());
   private static final List<Shard> ONE_SHARD = List.of(Shard.of(BucketRange.ALL));
   private static final Plans PLANS = new Plans(SCHEMA);
+  private static final Map<String, String> SETTINGS =
+      Map.of("cache.disk_size", "0", "scan.adaptive_indexes", "false");
   private static final int ROW_COUNT = 120_000;
   private static final long URL_BYTES = 50L * ROW_COUNT;
 
@@ -52,9 +56,7 @@ class StreamedColumnTest {
 
   @BeforeAll
   static void createTable(@TempDir Path directory) {
-    table =
-        new TestTable(
-            SCHEMA, directory, Map.of("cache.disk_size", "0", "scan.adaptive_indexes", "false"));
+    table = new TestTable(SCHEMA, directory, SETTINGS);
     table.commitChange(Operation.APPEND, List.of(writeFile(0), writeFile(1)), List.of());
     allRows = table.readRows(table.getSnapshot().files(), ONE_SHARD.getFirst());
   }
@@ -102,6 +104,31 @@ class StreamedColumnTest {
   @MethodSource("listPlans")
   void accountsForItsWindowsUntilTheSegmentIsClosed(PlanNode plan) {
     table.restartService();
+
+    assertThat(measureMaxBatchBytes(table, plan, TestTable.executeGeneric(plan, allRows)))
+        .isGreaterThan(500_000);
+  }
+
+  @Test
+  void holdsThePagesOfOnlySomeOfManyFiles(@TempDir Path directory) {
+    try (TestTable manyFiles = new TestTable(SCHEMA, directory, SETTINGS)) {
+      manyFiles.commitChange(
+          Operation.APPEND,
+          IntStream.range(0, 64).mapToObj(index -> writeFullPage(manyFiles, index)).toList(),
+          List.of());
+      PlanNode plan = listPlans().toList().getLast();
+      List<List<Object>> expectedRows =
+          TestTable.executeGeneric(
+              plan, manyFiles.readRows(manyFiles.getSnapshot().files(), ONE_SHARD.getFirst()));
+
+      assertThat(measureMaxBatchBytes(manyFiles, plan, expectedRows))
+          .isBetween(16L << 20, 40L << 20);
+    }
+  }
+
+  /** Also checks the result of {@code plan}, and that all bytes are released. */
+  private static long measureMaxBatchBytes(
+      TestTable source, PlanNode plan, List<List<Object>> expectedRows) {
     LongSummaryStatistics totals = new LongSummaryStatistics();
     AtomicLong batchBytes = new AtomicLong();
     QueryContext delegate = new SimpleQueryContext();
@@ -115,10 +142,31 @@ class StreamedColumnTest {
               return method.invoke(delegate, arguments);
             });
 
-    table.execute(plan, table.getSnapshot(), ONE_SHARD, context);
-
-    assertThat(totals.getMax()).isGreaterThan(500_000);
+    assertThat(TestTable.countRows(source.execute(plan, source.getSnapshot(), ONE_SHARD, context)))
+        .isEqualTo(TestTable.countRows(expectedRows));
     assertThat(batchBytes.get()).isZero();
+    return totals.getMax();
+  }
+
+  /** Writes one page of 1 MB with rows of all users. */
+  private static DataFile writeFullPage(TestTable target, int fileIndex) {
+    Random random = new Random(fileIndex);
+    List<List<Object>> rows =
+        LongStream.range(0, 4000)
+            .mapToObj(
+                row ->
+                    Arrays.<Object>asList(
+                        row,
+                        100_000L + fileIndex,
+                        row % 7,
+                        random.nextLong() + "x".repeat(230),
+                        (long) fileIndex,
+                        row,
+                        0L))
+            .toList();
+    return target.writeFile(
+        2,
+        List.of(Vectors.createBatch(SCHEMA.columns().stream().map(Column::type).toList(), rows)));
   }
 
   /** Both files have rows of each user, whose sessions overlap. */

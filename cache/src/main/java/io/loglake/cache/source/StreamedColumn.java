@@ -16,7 +16,9 @@ import io.loglake.format.DataFileWriter;
 import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
 import io.loglake.format.VectorSlice;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -46,8 +48,22 @@ public final class StreamedColumn implements CachedColumn {
   /** The largest decoded size of the pages that one request fetches. */
   private static final int WINDOW_BYTES = 4 << 20;
 
-  /** A window whose rows are wider than their file records is shortened to this size. */
-  private static final long MAX_FETCHED_BYTES = 2L * WINDOW_BYTES;
+  /**
+   * A window whose rows are wider than their file records is shortened to this many times its size.
+   */
+  private static final int MAX_FETCH_FACTOR = 2;
+
+  /** The windows of many cursors are smaller, as if there were only this many of the full size. */
+  private static final int FULL_WINDOW_COUNT = 4;
+
+  /** The most windows that are requested, and not yet accounted, at once. */
+  private static final int MAX_PENDING_WINDOW_COUNT = 16;
+
+  /**
+   * Above this size of all cursors, a cursor releases its pages after each read. Decoding them
+   * again uses up {@link #rowBudget}.
+   */
+  private static final long MAX_HELD_BYTES = 32 << 20;
 
   /** A read of more text than this exceeds its estimate, and is accounted while it grows. */
   private static final long MAX_UNACCOUNTED_BYTES = 16 << 20;
@@ -67,6 +83,7 @@ public final class StreamedColumn implements CachedColumn {
   private final PageDecoder decoder;
   private final Column column;
   private final int windowRowCount;
+  private final long maxFetchedBytes;
   private final Supplier<CachedColumn> loader;
   private final int sourceRowCount;
   private VectorBuilder sortedValues;
@@ -98,7 +115,6 @@ public final class StreamedColumn implements CachedColumn {
     this.context = context;
     this.decoder = decoder;
     this.column = column;
-    windowRowCount = Math.max(1, WINDOW_BYTES / Math.max(Long.SIZE, reader.getWidestColumnBytes()));
     List<List<RowRange>> fileRows = reader.getOrigin().fileRows();
     for (int file = 0, sourceRow = 0; file < fileRows.size(); file++) {
       for (RowRange range : fileRows.get(file)) {
@@ -106,6 +122,10 @@ public final class StreamedColumn implements CachedColumn {
         cursors.add(new Cursor(file, range.end() - sourceRow, sourceRow));
       }
     }
+    int windowBytes =
+        FULL_WINDOW_COUNT * WINDOW_BYTES / Math.max(FULL_WINDOW_COUNT, cursors.size());
+    windowRowCount = Math.max(1, windowBytes / Math.max(Long.SIZE, reader.getWidestColumnBytes()));
+    maxFetchedBytes = (long) MAX_FETCH_FACTOR * windowBytes;
     sourceRowCount = cursors.isEmpty() ? 0 : cursors.getLast().endRow;
     rowBudget = (long) MAX_DECODINGS_PER_PAGE * sourceRowCount;
   }
@@ -149,20 +169,29 @@ public final class StreamedColumn implements CachedColumn {
     Arrays.setAll(requests, position -> (long) positions[position] << Integer.SIZE | position);
     Arrays.sort(requests);
     int[] firstRequests = new int[cursors.size() + 1];
+    IntList readCursors = new IntArrayList();
     for (int cursor = 0; cursor < cursors.size(); cursor++) {
       int end = Arrays.binarySearch(requests, (long) cursors.get(cursor).endRow << Integer.SIZE);
       firstRequests[cursor + 1] = end < 0 ? ~end : end;
       if (firstRequests[cursor] < firstRequests[cursor + 1]) {
-        cursors.get(cursor).requestWindow((int) (requests[firstRequests[cursor]] >>> Integer.SIZE));
+        readCursors.add(cursor);
       }
     }
     sortedValues.clear();
     readBytes = 0;
     try {
-      for (int cursor = 0; cursor < cursors.size(); cursor++) {
+      for (int index = 0, requestedCount = 0; index < readCursors.size(); index++) {
+        while (requestedCount < Math.min(readCursors.size(), index + MAX_PENDING_WINDOW_COUNT)) {
+          int next = readCursors.getInt(requestedCount++);
+          cursors.get(next).requestWindow((int) (requests[firstRequests[next]] >>> Integer.SIZE));
+        }
+        int cursor = readCursors.getInt(index);
         for (int request = firstRequests[cursor]; request < firstRequests[cursor + 1]; request++) {
           cursors.get(cursor).appendValue((int) (requests[request] >>> Integer.SIZE), sortedValues);
           positions[(int) requests[request]] = request;
+        }
+        if (totalHeldBytes > MAX_HELD_BYTES) {
+          cursors.get(cursor).releasePages();
         }
       }
       return sortedValues.build().gather(positions, positions.length);
@@ -234,7 +263,7 @@ public final class StreamedColumn implements CachedColumn {
         pendingWindow =
             SourceRows.splitByPageBytes(
                     List.of(new RowRange(windowStart + fileRowOffset, windowEnd + fileRowOffset)),
-                    MAX_FETCHED_BYTES,
+                    maxFetchedBytes,
                     rows ->
                         SourceRows.measureRows(
                             segment,
