@@ -15,6 +15,6 @@ The check reads the key prefix in the batch, so a concurrent change builds the b
 
 **Cost.** The refusals. Each growing change reads all properties of its kind.
 
-**Remainder.** Table definitions are no properties. Their limits of 10,000 tables and 1,600 columns have no limit on the product.
+Table definitions are no properties, and have [their own limit](bug-CH19-table-definitions.md).
 
 **Retest** (independent model tester, memory). The limit of views held under 60 concurrent creators.

@@ -84,7 +84,10 @@ record TableManifest(
                     new StoredColumn(
                         column,
                         columnsInUse.contains(column),
-                        copyDictionaries(codecs.getCodec(column))))
+                        codecs
+                            .findCodec(column)
+                            .map(TableManifest::copyDictionaries)
+                            .orElse(List.of())))
             .toList());
   }
 
@@ -110,6 +113,9 @@ record TableManifest(
     }
     Set<Integer> codedFieldIds = new HashSet<>();
     for (StoredColumn stored : columns) {
+      if (stored.dictionaries.isEmpty()) {
+        continue;
+      }
       ColumnCodec codec = table.getCurrentCodecs().getCodec(stored.column);
       List<ValueDictionary> dictionaries = codec.listDictionaries();
       if (table.getLatest().getErasureVersion() <= erasedVersion
@@ -156,7 +162,11 @@ record TableManifest(
     for (Column column : segment.getTable().getSchema().columns()) {
       stored.columns.computeIfAbsent(
           column.fieldId(),
-          _ -> blocks.findStoredBlock(segment.getBlocks(), codecs.getCodec(column)));
+          _ ->
+              codecs
+                  .findCodec(column)
+                  .map(codec -> blocks.findStoredBlock(segment.getBlocks(), codec))
+                  .orElse(null));
     }
     return stored;
   }

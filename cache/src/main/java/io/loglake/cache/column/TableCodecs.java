@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -42,6 +43,11 @@ public final class TableCodecs {
     public ColumnCodec getCodec(Column column) {
       ColumnCodec codec = codecByFieldId.get(column.fieldId());
       return codec != null ? codec : addCodec(this, column);
+    }
+
+    /** As {@link #getCodec}, but creates none: a codec takes several times the heap of a column. */
+    public Optional<ColumnCodec> findCodec(Column column) {
+      return Optional.ofNullable(codecByFieldId.get(column.fieldId()));
     }
 
     /** An index may hold codes of any column, so each generation has its own. */

@@ -333,7 +333,9 @@ final class TransactionBuilder implements DefinitionBatch {
     return skippedDropNames;
   }
 
+  /** A definition that changes after {@code observedSequence} makes the command conflict. */
   Command createCommand(long observedSequence, List<TableUpdate> fileUpdates) {
+    TableDefinitionLimit.checkUpdates(state.getLatestSnapshot(), updates);
     return new Command.CommitTransaction(
         observedSequence,
         List.copyOf(reads),
