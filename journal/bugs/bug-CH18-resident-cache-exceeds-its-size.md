@@ -13,5 +13,8 @@ With 200 MiB of referenced blocks and a size of 256 MiB, 364 MiB are resident. T
 **Cost.** With a fixed `cache.memory_size`, scans that reference over about 40% of it displace the last day's blocks, which are then read again.
 The default size is not affected. The benchmark was not run again.
 
+**Remainder.** Blocks that running queries reference can exceed the size. That ends no node: `BlockMemory` stops at the query role's native memory, and then fails a miss with `53000`.
+`BlockCacheTest.refusesReferencedBlocksAboveTheResidentTarget` is expected to fail.
+
 **Test.** `BlockCacheTest.evictsUnreferencedBlocksBeforeReadersExceedTheResidentTarget`. On a real node with a size of 256 MiB, 48 wide scans and lookups on 32 connections
 all answered, and the resident cache peaked at exactly that size.

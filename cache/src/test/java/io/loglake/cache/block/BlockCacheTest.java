@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.loglake.cache.SegmentReader;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.testing.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -113,6 +115,34 @@ class BlockCacheTest {
 
       assertThat(BlockMemory.getResidentBytes())
           .as("resident bytes beside unreferenced blocks")
+          .isLessThanOrEqualTo(targetBytes);
+    } finally {
+      pinnedBlocks.forEach(Block::release);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "CH18", message = "[resident bytes of referenced blocks]")
+  void refusesReferencedBlocksAboveTheResidentTarget() {
+    long targetBytes = 128 << 20;
+    List<Block> pinnedBlocks = new ArrayList<>();
+    try (var _ =
+        new BlockCache(
+            new BlockCache.Limits(targetBytes / 10 * 9, targetBytes, 4 * targetBytes, 0, 1),
+            directory,
+            Set.of(),
+            Runnable::run,
+            new SimpleMeterRegistry())) {
+      try {
+        while (pinnedBlocks.size() < 200) {
+          pinnedBlocks.add(Block.allocate(new long[0], 1 << 20));
+        }
+      } catch (LogLakeException refusal) {
+        assertThat(refusal.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+      }
+
+      assertThat(BlockMemory.getResidentBytes())
+          .as("resident bytes of referenced blocks")
           .isLessThanOrEqualTo(targetBytes);
     } finally {
       pinnedBlocks.forEach(Block::release);
