@@ -10,14 +10,16 @@
 | A page decoded with 1,500 columns that were added later took 30 MB of NULLs, for each input | Such a page is decoded in parts | `ADDED_COLUMNS` |
 | A page of NULLs counted as 40 bytes, but its header and bounds take over 200 in heap | A file is also closed by the heap of its pages | `ADDED_COLUMNS` |
 | A day split counted neither the state of 32 open files nor the vectors of its many short batches | Both count; a file is opened at its first row, and partitions are copied one at a time | `DAY_SPLIT` |
+| A task held a decoded page and two stored ones of each input, up to 6 MiB for each of 128 | Inputs whose pages exceed twice the target size, and 64 MiB, merge in two passes. A writer counts at least 128 MiB for each concurrent task. | `FULL_PAGES` |
 
 The limit on a file's heap leaves dictionaries out on purpose. They have their own limit, and a file that they closed would be small
 enough to be merged again, without end.
 
 **Cost.** Tables of very many empty columns get files of about 40% of the target size. A day split of a wide table writes more small files,
-which later merges join.
+which later merges join. Inputs of full pages are written once more, and a writer with a target under 32 MiB runs fewer tasks at once.
 
-**Remainder.** A task holds a decoded page of each input, up to 3 MiB for each of 128, which the format bounds but nothing reserves.
+**Not shown on a real writer.** `FULL_PAGES` ended a heap of 288 MiB. Two attempts with full pages on a writer of 573 MiB, one with a target of 2 MiB, finished without the fix.
+The second pass holds the pages of one temporary file for each group, which is no fewer than the inputs if the dictionaries of each input alone fill a group.
 
 **Temporary files.** Those of a merge in two passes are never committed, so they become orphans after `catalog.upload_timeout`, 20 minutes. By reading, that is harmless:
 a task times out after 15 minutes, a missing file fails its read, and a job compares row counts and checksums before it commits. With a shorter setting, such a merge fails and keeps its inputs.

@@ -6,8 +6,8 @@
 
 **Cause.** b1c18d22 left nearly full disks out of the spare space, but the merge's output still went to them.
 
-**Fix.** That commit is undone, so N394 is open again. A later fix must keep a merge's output out of each node's reserve of 15%.
+**Fix.** That commit was undone. The later [fix of N394](bug-N394-one-full-disk-stops-daily-files.md) keeps the output off such disks.
 
-**Test.** None of its own. The tester ran the case on the earlier code, where the merge waits and producers continue.
+**Test.** `DailyFilesTest.storesNoOutputOfAMigrationOnANearlyFullDisk` for the paths that a merge selects, and `MinorityFaultTest.reportsSpareBytesWhileOneOfSixDisksIsNearlyFull` for the nodes of those paths.
 
-**Retest** (independent model tester, last fixes). The merge waits, producers continue, and the rows are exact.
+**Retest** (independent model tester, last fixes). After the undo, the merge waits, producers continue, and the rows are exact.

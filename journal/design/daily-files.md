@@ -114,4 +114,4 @@ after two rewrites a row. Each eighth of the buckets was on the same three neigh
 - An unordered backfill of over 32 days takes four rewrites. Its last split could write level 3 directly.
 - Expiry still rewrites tiny tables and sparse files of over eight days (at most 8 MiB each). A day under 8 MiB is not local and stays in the planner's memory.
 - Level-3 files are not split after the cluster more than triples, nor merged after `DELETE`. Hot buckets are placed at random.
-- One blob node with under 15% free stops all layout changes, and the late rows of closed days then stay in small files.
+- Half of the blob nodes, or a whole zone of three, with under 15% free stop all layout changes, and the late rows of closed days then stay in small files.

@@ -1,14 +1,8 @@
 package io.loglake.blob;
 
-import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
-import com.google.common.net.HostAndPort;
 import io.loglake.blob.BlobProtocol.ReadRequest;
 import io.loglake.blob.BlobProtocol.ReplicaState;
-import io.loglake.blob.BlobProtocol.StatRequest;
-import io.loglake.blob.BlobProtocol.StatResponse;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -24,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -35,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /**
@@ -93,40 +87,18 @@ public final class BlobObjectStore implements ObjectStore {
     return listTargetNodes(path).stream().anyMatch(node -> peers.getPeer(node).isLocal());
   }
 
-  /**
-   * Every node gets an equal share of the replicas, so the fullest one decides. Nodes of one host
-   * count as sharing a disk.
-   */
   @Override
   public CompletableFuture<Long> fetchSpareBytes() {
-    return runBlocking(
-        () -> {
-          List<NodeInfo> nodes = placement.getLiveNodes();
-          var request = new StatRequest(List.of(), false);
-          Map<String, StatResponse> responses =
-              NodeResponses.collect(
-                      nodes,
-                      node ->
-                          BlobProtocol.callJson(
-                              client, node, BlobProtocol.STAT, request, StatResponse.class))
-                  .values();
-          Multiset<String> hosts =
-              ImmutableMultiset.copyOf(Lists.transform(nodes, BlobObjectStore::getHost));
-          LongSummaryStatistics spareBytes = new LongSummaryStatistics();
-          for (NodeInfo node : nodes) {
-            if (responses.get(node.nodeId()) instanceof StatResponse disk) {
-              spareBytes.accept(
-                  Math.max(0, disk.availableBytes() - disk.reservedBytes())
-                      / hosts.count(getHost(node)));
-            }
-          }
-          return (long)
-              ((double) spareBytes.getMin() * spareBytes.getCount() / placement.getReplicaCount());
-        });
+    return runBlocking(() -> SpareCapacity.fetchCapacity(placement, client).spareBytes());
   }
 
-  private static String getHost(NodeInfo node) {
-    return HostAndPort.fromString(node.rpcAddress()).getHost();
+  @Override
+  public CompletableFuture<Predicate<String>> fetchSparePathFilter() {
+    return runBlocking(
+        () -> {
+          SpareCapacity capacity = SpareCapacity.fetchCapacity(placement, client);
+          return path -> capacity.acceptsPath(placement, path);
+        });
   }
 
   /** Returns the cause and the remedy if too few blob nodes are registered for any write. */

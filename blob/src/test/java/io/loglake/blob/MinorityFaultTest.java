@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.core.Futures;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -98,7 +98,6 @@ class MinorityFaultTest {
 
   /** Merges into daily files start only if their output fits the spare bytes. */
   @Test
-  @ExpectedFailure(value = "N394", message = "[spare bytes of five nearly empty disks]")
   void reportsSpareBytesWhileOneOfSixDisksIsNearlyFull() {
     for (int index = 0; index < 6; index++) {
       cluster.settings.put("blob.max_size", index == 0 ? "3000000" : "100000000");
@@ -120,5 +119,14 @@ class MinorityFaultTest {
     assertThat(Futures.await(cluster.store.fetchSpareBytes()))
         .as("spare bytes of five nearly empty disks")
         .isPositive();
+
+    Predicate<String> filter = Futures.await(cluster.store.fetchSparePathFilter());
+    for (int index = 0; index < 20; index++) {
+      String outputPath = "output-" + index;
+      assertThat(filter.test(outputPath))
+          .as("the filter rejects exactly the paths on the full disk: path=%s", outputPath)
+          .isEqualTo(
+              Arrays.stream(cluster.rankNodes(outputPath), 0, 3).noneMatch(node -> node == 0));
+    }
   }
 }

@@ -136,6 +136,7 @@ final class CompactionJob {
                     timeBoundaries,
                     parts.size() > 1,
                     false,
+                    plan.changesLayout(),
                     null))
         .filter(task -> !task.inputs().isEmpty())
         .toList();
@@ -154,6 +155,7 @@ final class CompactionJob {
         List.of(),
         false,
         plan.inputs().size() == 1,
+        false,
         null);
   }
 
@@ -195,6 +197,7 @@ final class CompactionJob {
             Long.MIN_VALUE,
             TimeRange.ALL,
             List.of(),
+            false,
             false,
             false,
             null);

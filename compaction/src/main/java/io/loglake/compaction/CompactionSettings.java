@@ -90,8 +90,9 @@ public record CompactionSettings(
         mergeFactor);
   }
 
+  /** The limits on a task's inputs have a minimum, which a lower target size does not reduce. */
   long getTaskHeapBytes() {
-    return TASK_HEAP_FACTOR * targetFileBytes;
+    return TASK_HEAP_FACTOR * Math.max(targetFileBytes, MergeInputs.MIN_HEAP_LIMIT_BYTES);
   }
 
   /**

@@ -9,6 +9,7 @@ import io.loglake.format.DataFileReader;
 import io.loglake.format.RowRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,8 +17,8 @@ import java.util.function.Supplier;
 
 /**
  * Opens the rows of a {@link MergeTask} as sorted streams. A reader retains the decoded
- * dictionaries and the index of its file. If those of all inputs exceed the limit, groups of inputs
- * are first merged into a {@link SortedRun} each.
+ * dictionaries and the index of its file, and a stream its current pages. If those of all inputs
+ * exceed their limits, groups of inputs are first merged into a {@link SortedRun} each.
  */
 final class MergeInputs implements AutoCloseable {
   /**
@@ -26,7 +27,10 @@ final class MergeInputs implements AutoCloseable {
    */
   private static final double FETCH_SHARE = 0.2;
 
-  private static final long MIN_HEAP_LIMIT_BYTES = 32 << 20;
+  static final long MIN_HEAP_LIMIT_BYTES = 32 << 20;
+
+  /** The limit of the current pages over that of the dictionaries and indexes. */
+  private static final int PAGE_LIMIT_FACTOR = 2;
 
   private final MergeTask task;
   private final ObjectStore runStore;
@@ -34,7 +38,7 @@ final class MergeInputs implements AutoCloseable {
   private final Runnable cancellationCheck;
   private final long heapLimitBytes;
 
-  /** The readers that have not been read, in groups that fit the limit or have only one reader. */
+  /** The readers that have not been read, in groups that fit the limits or have only one reader. */
   private final Deque<List<DataFileReader>> groups = new ArrayDeque<>();
 
   private final List<SortedRun> runs = new ArrayList<>();
@@ -69,14 +73,29 @@ final class MergeInputs implements AutoCloseable {
                             task.schema().columns(), task.buckets(), ReadPriority.BACKGROUND))
                 .toList());
     exceedsHeapLimit = heapBytes.stream().mapToLong(Long::longValue).sum() > heapLimitBytes;
+    // Measuring the pages loads the indexes, which must not all be in memory above the limit.
+    List<Long> pageBytes =
+        exceedsHeapLimit
+            ? Collections.nCopies(readers.size(), PageCursor.FULL_PAGE_HEAP_BYTES)
+            : findPages(readers).stream()
+                .map(
+                    input ->
+                        PageCursor.estimatePageHeap(
+                            input.reader, task.schema().columns(), input.pages))
+                .toList();
     long groupBytes = 0;
+    long groupPageBytes = 0;
     for (int index = 0; index < readers.size(); index++) {
-      if (groups.isEmpty() || groupBytes + heapBytes.get(index) > heapLimitBytes) {
+      if (groups.isEmpty()
+          || groupBytes + heapBytes.get(index) > heapLimitBytes
+          || groupPageBytes + pageBytes.get(index) > PAGE_LIMIT_FACTOR * heapLimitBytes) {
         groups.add(new ArrayList<>());
         groupBytes = 0;
+        groupPageBytes = 0;
       }
       groups.getLast().add(readers.get(index));
       groupBytes += heapBytes.get(index);
+      groupPageBytes += pageBytes.get(index);
     }
   }
 

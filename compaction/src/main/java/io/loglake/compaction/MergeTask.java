@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeBoundaries ascending times; no file has rows both before one and at or after it
  * @param returnsOutliers whether a small file of such rows is returned instead of stored
  * @param freesSpace whether the output alone replaces a larger file, and so may use reserved space
+ * @param needsSpareSpace whether the output must stay off nearly full disks; see {@link SpareSpace}
  * @param deletedRows the rows to drop from the only input, or null
  */
 record MergeTask(
@@ -35,6 +36,7 @@ record MergeTask(
     List<Long> timeBoundaries,
     boolean returnsOutliers,
     boolean freesSpace,
+    boolean needsSpareSpace,
     @Nullable RowPositions deletedRows) {
 
   /** The least target size of a deletion, which sets the sizes of its fetches and chunks. */
@@ -56,6 +58,7 @@ record MergeTask(
         Long.MIN_VALUE,
         TimeRange.ALL,
         List.of(),
+        false,
         false,
         false,
         positions);

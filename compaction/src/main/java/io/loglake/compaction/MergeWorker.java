@@ -1,7 +1,10 @@
 package io.loglake.compaction;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
 import io.loglake.core.Json;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.storage.ObjectStore;
@@ -11,6 +14,8 @@ import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Runs the merge tasks that the planner sends to this node, as many at once as cores and heap
@@ -19,6 +24,8 @@ import java.util.concurrent.Executors;
 final class MergeWorker implements AutoCloseable {
   /** Not a bulk method: requests are file lists, and returned files are small. */
   static final RpcMethod MERGE = new RpcMethod("compaction.merge", false);
+
+  private static final int MAX_PATH_ATTEMPT_COUNT = 1000;
 
   private final Catalog catalog;
   private final ObjectStore store;
@@ -47,16 +54,8 @@ final class MergeWorker implements AutoCloseable {
     return response.completeAsync(
         () -> {
           MergeTask task = Json.decode(request, MergeTask.class);
-          BucketRange buckets =
-              new BucketRange(task.buckets().getFirst().start(), task.buckets().getLast().end());
           MergeTask.Result result =
-              new MergeRunner(
-                      task,
-                      store,
-                      store,
-                      () ->
-                          BucketPaths.addBuckets(catalog.allocateFilePath(task.tableId()), buckets),
-                      response::isDone)
+              new MergeRunner(task, store, store, createPathAllocator(task), response::isDone)
                   .runTask();
           result
               .storedFiles()
@@ -68,6 +67,30 @@ final class MergeWorker implements AutoCloseable {
           return Json.encode(result);
         },
         executor);
+  }
+
+  /**
+   * A path with the task's buckets is stored on the nodes of those buckets. If the task needs spare
+   * space and one of them is nearly full, a path without buckets selects other nodes at random.
+   */
+  private Supplier<String> createPathAllocator(MergeTask task) {
+    BucketRange buckets =
+        new BucketRange(task.buckets().getFirst().start(), task.buckets().getLast().end());
+    Predicate<String> filter =
+        task.needsSpareSpace() ? Futures.await(store.fetchSparePathFilter()) : _ -> true;
+    return () -> {
+      for (int attempt = 0; attempt < MAX_PATH_ATTEMPT_COUNT; attempt++) {
+        String randomPath = catalog.allocateFilePath(task.tableId());
+        String path = attempt == 0 ? BucketPaths.addBuckets(randomPath, buckets) : randomPath;
+        if (filter.test(path)) {
+          return path;
+        }
+      }
+      throw new LogLakeException(
+          ErrorCode.DISK_FULL,
+          "Too few blob nodes have spare space for the output of a merge: tableId="
+              + task.tableId());
+    };
   }
 
   @Override

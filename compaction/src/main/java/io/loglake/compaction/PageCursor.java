@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import com.google.common.primitives.Longs;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
@@ -8,6 +9,7 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.FetchedRows;
+import io.loglake.format.PageSplitter;
 import io.loglake.format.RowRange;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes some rows of a file one page at a time, while the next pages are being fetched. */
 final class PageCursor implements BatchStream {
+  /** The result of {@link #estimatePageHeap} for full pages that compress to three quarters. */
+  static final long FULL_PAGE_HEAP_BYTES = 6 << 20;
+
   private final DataFileReader reader;
   private final List<Column> columns;
   private final List<RowRange> pages;
@@ -39,6 +44,23 @@ final class PageCursor implements BatchStream {
 
   static double getRowBytes(DataFile file) {
     return (double) file.sizeBytes() / file.rowCount();
+  }
+
+  /**
+   * Estimates the heap of a cursor beyond its {@code windowBytes}: one decoded page, and a stored
+   * page more in each of two windows.
+   */
+  static long estimatePageHeap(DataFileReader reader, List<Column> columns, List<RowRange> pages) {
+    if (pages.isEmpty()) {
+      return 0;
+    }
+    long storedBytes =
+        Longs.max(Futures.await(reader.measureFetchHeap(columns, pages, ReadPriority.BACKGROUND)));
+    return 2 * storedBytes
+        + PageSplitter.estimateDecodedBytes(
+            columns.size(),
+            pages.stream().mapToInt(RowRange::getRowCount).max().orElseThrow(),
+            reader.getFile().widestColumnBytes());
   }
 
   @Override

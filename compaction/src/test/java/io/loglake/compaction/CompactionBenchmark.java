@@ -115,6 +115,7 @@ final class CompactionBenchmark {
                         List.of(),
                         false,
                         false,
+                        false,
                         null))
             .flatMap(
                 task ->

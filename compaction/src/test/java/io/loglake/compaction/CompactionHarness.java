@@ -54,6 +54,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** One table, three in-process writers and planners that a test steps through simulated time. */
@@ -84,6 +85,9 @@ final class CompactionHarness implements AutoCloseable {
   /** The size of all objects at which the store reports no spare bytes. */
   long capacityBytes = Long.MAX_VALUE;
 
+  /** Rejects the paths that have a replica on a nearly full disk. */
+  volatile Predicate<String> sparePathFilter = _ -> true;
+
   volatile Consumer<MergeTask> requestListener = _ -> {};
 
   private final NodeContext context =
@@ -96,7 +100,17 @@ final class CompactionHarness implements AutoCloseable {
           0,
           Clock.fixed(Instant.ofEpochMilli(NOW_MILLIS), ZoneOffset.UTC),
           meters);
-  private final MergeWorker worker = new MergeWorker(context, settings, catalog, store);
+  private final MergeWorker worker =
+      new MergeWorker(
+          context,
+          settings,
+          catalog,
+          new ForwardingObjectStore(store) {
+            @Override
+            public CompletableFuture<Predicate<String>> fetchSparePathFilter() {
+              return CompletableFuture.completedFuture(sparePathFilter);
+            }
+          });
   private final List<CompactionPlanner> planners = new ArrayList<>();
   private final Random random = new Random(1);
   private long elapsedMillis;

@@ -403,6 +403,7 @@ class CompactionTest {
             List.of(),
             false,
             false,
+            false,
             null);
     MergeRunner runner =
         new MergeRunner(task, harness.store, harness.store, pathAllocator, () -> false);

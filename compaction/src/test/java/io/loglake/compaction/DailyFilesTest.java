@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.storage.BucketPaths;
+import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange;
@@ -111,6 +112,29 @@ class DailyFilesTest {
     }
 
     assertThat(harness.listFiles()).allMatch(this::hasOneDay).allMatch(file -> file.level() == 3);
+    assertThat(harness.readRows()).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void storesNoOutputOfAMigrationOnANearlyFullDisk() {
+    appendFiles(20, 1000, () -> drawPastTime(10));
+    copyFilesToLevel2();
+    deleteReplacedFiles();
+    List<String> inputPaths = harness.listFiles().stream().map(DataFile::path).toList();
+    List<List<Object>> expectedRows = harness.readRows();
+    harness.sparePathFilter =
+        path -> BucketPaths.parseBuckets(path).isEmpty() && path.hashCode() % 2 == 0;
+
+    for (int round = 0; round < 12; round++) {
+      harness.runUntilIdle();
+    }
+
+    assertThat(harness.listFiles()).allMatch(file -> file.level() == 3);
+    assertThat(await(harness.store.listObjects("")))
+        .extracting(ObjectInfo::path)
+        .filteredOn(path -> path.endsWith(".parquet") && !inputPaths.contains(path))
+        .isNotEmpty()
+        .allMatch(harness.sparePathFilter);
     assertThat(harness.readRows()).isEqualTo(expectedRows);
   }
 

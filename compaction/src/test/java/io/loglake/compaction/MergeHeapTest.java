@@ -30,7 +30,8 @@ class MergeHeapTest {
             "-cp",
             System.getProperty("java.class.path"),
             WideMerge.class.getName(),
-            merge.name()));
+            merge.name(),
+            directory.toString()));
     Path log = directory.resolve("output.log");
     Process process =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();

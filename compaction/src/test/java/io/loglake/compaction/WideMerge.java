@@ -16,6 +16,11 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.VectorBuilder;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,6 +46,8 @@ enum WideMerge {
   RARE_WIDE_PARTITION_VALUES(12, 20_000, 1, 1),
   /** A few adjacent rows have nearly all bytes of each input. */
   ADJACENT_WIDE_ROWS(40, 30_000, 1, 1),
+  /** Each page has two rows of nearly 1 MiB, which compress to half. */
+  FULL_PAGES(64, 6, 1, 1),
   /** The schema has 1,500 columns that the inputs lack, and the output has many short pages. */
   ADDED_COLUMNS(32, 4096, 0, 1500),
   /** Each of 32 days has an open file of 1,500 columns. */
@@ -64,12 +71,15 @@ enum WideMerge {
     this.columnCount = columnCount;
   }
 
-  /** Fails unless the merge named {@code arguments[0]} keeps its rows and leaves no other file. */
+  /**
+   * Fails unless the merge named {@code arguments[0]} keeps its rows and leaves no other file in
+   * the directory {@code arguments[1]}.
+   */
   public static void main(String[] arguments) {
-    valueOf(arguments[0]).runMerge();
+    valueOf(arguments[0]).runMerge(Path.of(arguments[1]));
   }
 
-  private void runMerge() {
+  private void runMerge(Path directory) {
     EncodedFile input = writeInput();
     ObjectStore inputStore = new MemoryObjectStore();
     await(inputStore.writeObject(input.file().path(), input.content()));
@@ -89,8 +99,9 @@ enum WideMerge {
                 .toList(),
             false,
             false,
+            false,
             null);
-    OutputStore outputStore = new OutputStore(this == LARGE_DICTIONARIES);
+    OutputStore outputStore = new OutputStore(directory, new HashSet<>());
     MergeTask.Result result =
         new MergeRunner(task, inputStore, outputStore, () -> UUID.randomUUID() + "", () -> false)
             .runTask();
@@ -134,13 +145,14 @@ enum WideMerge {
               ? (isRare ? "crash" : "view")
               : (isRare ? row + "x".repeat(290_000) : null);
       case RARE_WIDE_PARTITION_VALUES -> isRare ? row + "x".repeat(290_000) : "view";
-      case ADJACENT_WIDE_ROWS -> row < 32 ? createRandomText(row) : null;
+      case ADJACENT_WIDE_ROWS -> row < 32 ? createRandomText(row, 250_000) : null;
+      case FULL_PAGES -> createRandomText(row, 500_000);
       case ADDED_COLUMNS, DAY_SPLIT -> null;
     };
   }
 
-  private static String createRandomText(int seed) {
-    byte[] bytes = new byte[250_000];
+  private static String createRandomText(int seed, int byteCount) {
+    byte[] bytes = new byte[byteCount];
     new Random(seed).nextBytes(bytes);
     return HexFormat.of().formatHex(bytes);
   }
@@ -167,42 +179,49 @@ enum WideMerge {
         textColumnCount == 0 ? List.of() : List.of(FIRST_TEXT_FIELD_ID));
   }
 
-  /** Without {@code keepsContents}, keeps only paths, so that outputs do not fill the heap. */
-  private static final class OutputStore implements ObjectStore {
-    private final boolean keepsContents;
-    private final ObjectStore contents = new MemoryObjectStore();
-    private final Set<String> paths = new HashSet<>();
-
-    OutputStore(boolean keepsContents) {
-      this.keepsContents = keepsContents;
-    }
-
+  /** Keeps its objects in {@code directory}, so that they do not fill the heap. */
+  private record OutputStore(Path directory, Set<String> paths) implements ObjectStore {
     @Override
     public CompletableFuture<Void> writeObject(String path, byte[] content) {
       paths.add(path);
-      return contents.writeObject(path, keepsContents ? content : new byte[0]);
+      try {
+        Files.write(directory.resolve(path), content);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+      return CompletableFuture.completedFuture(null);
     }
 
     @Override
     public CompletableFuture<List<byte[]>> readRanges(
         String path, List<ByteRange> ranges, ReadPriority priority) {
-      return contents.readRanges(path, ranges, priority);
+      List<byte[]> parts = new ArrayList<>();
+      try (var file = new RandomAccessFile(directory.resolve(path).toFile(), "r")) {
+        for (ByteRange range : ranges) {
+          parts.add(new byte[range.length()]);
+          file.seek(range.offset());
+          file.readFully(parts.getLast());
+        }
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+      return CompletableFuture.completedFuture(parts);
     }
 
     @Override
     public CompletableFuture<byte[]> readObject(String path) {
-      return contents.readObject(path);
+      throw new UnsupportedOperationException("A merge reads only ranges: path=" + path);
     }
 
     @Override
     public CompletableFuture<Void> deleteObject(String path) {
       paths.remove(path);
-      return contents.deleteObject(path);
+      return CompletableFuture.completedFuture(null);
     }
 
     @Override
     public CompletableFuture<List<ObjectInfo>> listObjects(String prefix) {
-      return contents.listObjects(prefix);
+      throw new UnsupportedOperationException("A merge lists no objects: prefix=" + prefix);
     }
   }
 }

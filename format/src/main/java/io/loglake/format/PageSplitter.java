@@ -12,7 +12,7 @@ import java.util.List;
  * Cuts rows into pages of bounded row count and bounded decoded size, so that readers need bounded
  * memory.
  */
-final class PageSplitter {
+public final class PageSplitter {
   /**
    * The limit of the fixed-width bytes, and of the variable-length bytes, of a page's rows, over
    * all columns. One row may exceed it.
@@ -27,6 +27,16 @@ final class PageSplitter {
   /** Returns the number of rows whose fixed-width values fill a page. */
   static int computeMaxRowCount(int columnCount) {
     return (int) Math.max(1, MAX_PAGE_BYTES / Long.BYTES / columnCount);
+  }
+
+  /**
+   * Estimates the heap of {@code rowCount} decoded rows of a page, after {@link
+   * FetchedRows#splitByDecodedSize}. If the file has text, the page is taken to be full of it, and
+   * to end with a row of {@code widestColumnBytes}.
+   */
+  public static long estimateDecodedBytes(int columnCount, int rowCount, int widestColumnBytes) {
+    return Math.min(MAX_PAGE_BYTES, (long) Long.BYTES * columnCount * rowCount)
+        + (widestColumnBytes == 0 ? 0 : MAX_PAGE_BYTES + widestColumnBytes);
   }
 
   /** Returns ranges of {@code positions}, which count through all {@code batches}. */

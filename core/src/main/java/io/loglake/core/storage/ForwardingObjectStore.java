@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Forwards every call to {@code delegate}. A decorator overrides the calls that it changes. */
 public abstract class ForwardingObjectStore implements ObjectStore {
@@ -34,6 +35,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<Long> fetchSpareBytes() {
     return delegate.fetchSpareBytes();
+  }
+
+  @Override
+  public CompletableFuture<Predicate<String>> fetchSparePathFilter() {
+    return delegate.fetchSparePathFilter();
   }
 
   @Override

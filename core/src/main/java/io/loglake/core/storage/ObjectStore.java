@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Immutable, uniquely named objects. Thread-safe. Futures fail with {@code UNAVAILABLE} when no
@@ -44,6 +45,14 @@ public interface ObjectStore {
   /** Returns the total size of further objects that would leave the store a safe margin. */
   default CompletableFuture<Long> fetchSpareBytes() {
     return CompletableFuture.completedFuture(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns a test for the paths at which objects use the space of {@link #fetchSpareBytes}. Other
+   * paths have a replica on a nearly full disk.
+   */
+  default CompletableFuture<Predicate<String>> fetchSparePathFilter() {
+    return CompletableFuture.completedFuture(_ -> true);
   }
 
   /** Deletes an object. Deleting a missing object succeeds. */
