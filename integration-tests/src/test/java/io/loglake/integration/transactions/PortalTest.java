@@ -49,6 +49,12 @@ final class PortalTest {
       strings = {
         "run_query('BEGIN'); parse_statement('TABLE items'); bind_portal(); send_sync(); other.execute('DELETE FROM items'); execute_portal(); send_sync()",
         "run_query('BEGIN'); parse_statement('TABLE items'); bind_portal(); send_sync(); run_query('DELETE FROM items'); execute_portal(); execute_portal(); send_sync()",
+        "run_query('BEGIN'); parse_statement('TABLE items'); bind_portal(); execute_portal(); send_sync(); describe_portal(); execute_portal(); send_sync(); run_query('FETCH p'); run_query('COMMIT'); execute_portal(); send_sync()",
+        "run_query('BEGIN'); parse_statement('INSERT INTO items VALUES (2)'); bind_portal(); execute_portal(); send_sync(); run_query('TABLE items'); execute_portal(); send_sync()",
+        "run_query('BEGIN; SAVEPOINT a'); parse_statement('TABLE items'); bind_portal(); execute_portal(); send_sync(); run_query('ROLLBACK TO a'); execute_portal(); send_sync()",
+        """
+        run_query('BEGIN'); parse_statement('SELECT 1')
+        for index in range(250): send_message('B', f'p{index}\\0s' + '\\0' * 7); send_message('E', f'p{index}' + '\\0' * 5); send_sync()""",
         "parse_statement('INSERT INTO items VALUES (2)'); bind_portal(); execute_portal(); execute_portal(); send_sync(); run_query('TABLE items')",
         "run_query('BEGIN; SAVEPOINT s'); run_query('TABLE missing'); run_query('ROLLBACK TO s'); run_query('TABLE missing'); run_query('COMMIT')",
         """

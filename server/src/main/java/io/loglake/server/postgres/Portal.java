@@ -21,14 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class Portal implements AutoCloseable {
   private static final Set<String> COUNTED_COMMANDS = Set.of("SELECT", "FETCH");
 
-  private final PreparedQuery query;
-
   private final RowEncoder encoder;
   private final @Nullable CopyEncoder copyEncoder;
   private final List<DataType> types;
   private final ZoneId zone;
-  private final long planningBytes;
   private final Executor releaseExecutor;
+  private PreparedQuery query;
+  private long planningBytes;
   private List<@Nullable Object> parameters;
   private @Nullable LogLakeException failure;
   private SqlSession.@Nullable Result result;
@@ -221,6 +220,19 @@ final class Portal implements AutoCloseable {
       isClosed = true;
       batch = null;
       result.rows().close();
+    }
+  }
+
+  /** Frees the statement of a completed portal. A further Execute needs only its description. */
+  void releaseStatement() {
+    if (result != null) {
+      SqlSession.Result emptyResult = LocalStatement.createEmptyResult(result.command());
+      result = emptyResult;
+      query =
+          new PreparedQuery(
+              new LocalStatement(List.of(), getColumns(), _ -> emptyResult), List.of(), 0, 0);
+      parameters = List.of();
+      planningBytes = query.getSizeBytes();
     }
   }
 

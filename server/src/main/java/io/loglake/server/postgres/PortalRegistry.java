@@ -36,8 +36,10 @@ final class PortalRegistry {
 
   /** What a portal survives. */
   private enum Lifetime {
-    /** From a Bind message: ends with its result, its failure or the transaction. */
+    /** From a Bind message: ends with its failure or the transaction. */
     RESULT,
+    /** As {@link #RESULT}, after its last row: also ends if a new portal needs its name or slot. */
+    COMPLETED,
     /** A cursor: ends with the transaction. */
     TRANSACTION,
     /** A cursor WITH HOLD whose transaction is open: ends with a rollback. */
@@ -58,11 +60,12 @@ final class PortalRegistry {
     return entries.keySet().stream().filter(name -> !name.isEmpty()).toList();
   }
 
+  /** Returns whether no cursor or incomplete portal is open. */
   boolean isEmpty() {
-    return entries.isEmpty();
+    return entries.values().stream().allMatch(entry -> entry.lifetime() == Lifetime.COMPLETED);
   }
 
-  /** Returns whether a portal from a Bind message is open. */
+  /** Returns whether an incomplete portal from a Bind message is open. */
   boolean hasBoundPortal() {
     return entries.values().stream().anyMatch(entry -> entry.lifetime() == Lifetime.RESULT);
   }
@@ -96,8 +99,16 @@ final class PortalRegistry {
     closeMatching((_, _) -> true);
   }
 
-  void removeCompleted() {
-    closeMatching((_, entry) -> entry.lifetime() == Lifetime.RESULT && entry.portal().isClosed());
+  /** Keeps the completed portals, which a client may execute until it receives no row. */
+  void releaseCompleted() {
+    entries.replaceAll(
+        (_, entry) -> {
+          if (entry.lifetime() != Lifetime.RESULT || !entry.portal().isClosed()) {
+            return entry;
+          }
+          entry.portal().releaseStatement();
+          return new Entry(entry.portal(), Lifetime.COMPLETED, entry.savepointDepth());
+        });
   }
 
   /** Closes the cursors that would otherwise skip the rows of a failed FETCH. */
@@ -223,6 +234,9 @@ final class PortalRegistry {
   }
 
   private void checkNewName(String name) {
+    boolean isFull = entries.size() >= MAX_PORTALS;
+    closeMatching(
+        (key, entry) -> entry.lifetime() == Lifetime.COMPLETED && (isFull || key.equals(name)));
     if (entries.containsKey(name)) {
       throw new LogLakeException(
           ErrorCode.DUPLICATE_CURSOR, "cursor or portal \"%s\" already exists".formatted(name));

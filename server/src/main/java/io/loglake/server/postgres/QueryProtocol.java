@@ -207,7 +207,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
     if (!isInTransaction) {
       portals.endTransaction(true);
     }
-    portals.removeCompleted();
+    portals.releaseCompleted();
     isCancelable = portals.hasBoundPortal();
     resizeMemory(0);
     session
