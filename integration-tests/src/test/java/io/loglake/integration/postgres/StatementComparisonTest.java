@@ -168,9 +168,20 @@ SELECT 'int'::regtype, 'pg_catalog.int8[]'::regtype, 'VARCHAR(3)'::regtype::oid,
   }
 
   @Test
-  @ExpectedFailure(value = "RC1", message = "Invalid input syntax for type REGCLASS")
   void comparesARegclassWithNumbersAndNames() {
-    comparison.assertSameResults("SELECT 'day_sales'::regclass IN (1, 'day_sales')");
+    comparison.assertSameResults(
+        "SELECT 'day_sales'::regclass IN (1, 'day_sales')",
+        "SELECT 'day_sales'::regclass NOT IN (1::bigint, 'status_codes', NULL)",
+        "SELECT coalesce(NULL::integer, 'day_sales', 'status_codes'::regclass)::text",
+        "SELECT ARRAY[1, 'day_sales', 'status_codes'::regclass]::text");
+  }
+
+  @Test
+  void givesNullIfOfAnUntypedNullTheTypeOfItsSecondOperand() {
+    comparison.assertSameResults(
+        "SELECT coalesce(nullif(NULL, 1::smallint), 200::smallint) * 200::smallint");
+    returnsTheResultOfPostgresOrRefuses(
+        "SELECT pg_typeof(nullif(NULL, code))::text FROM status_codes " + REFUSAL_MARKER);
   }
 
   @Test

@@ -228,13 +228,16 @@ final class DeclaredTypeRules {
   private Expression createNullIf(List<Expression> arguments) {
     List<Expression> operands = convertValues(arguments, findOperatorType(arguments));
     Expression result = coercion.resolveCall("nullif", operands);
-    DeclaredTypes.Type type = types.getType(operands.getFirst());
+    // An untyped NULL, which is not converted, has the type of the other operand.
+    Expression typedOperand =
+        coercion.isUntyped(operands.getFirst()) ? operands.getLast() : operands.getFirst();
+    DeclaredTypes.Type type = types.getType(typedOperand);
     // PostgreSQL compares integers of different widths without converting the first.
     if (operands.getFirst().type().equals(DataType.INTEGER) && TypeRules.isInteger(result.type())) {
       result = coercion.castExpression(result, DataType.INTEGER);
     }
     return types.declareType(
-        result, result.type().equals(operands.getFirst().type()) ? type : DeclaredTypes.Type.OTHER);
+        result, result.type().equals(typedOperand.type()) ? type : DeclaredTypes.Type.OTHER);
   }
 
   private Expression createArithmetic(String function, List<Expression> arguments) {

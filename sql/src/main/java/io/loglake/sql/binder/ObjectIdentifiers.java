@@ -21,6 +21,10 @@ record ObjectIdentifiers(ExpressionBinder expressions) {
   private static final Set<String> COMMON_TYPE_FUNCTIONS =
       Set.of("coalesce", "greatest", "least", "array");
 
+  /** These convert implicitly to an OID alias. */
+  private static final Set<DataType> PLAIN_INTEGER_TYPES =
+      Set.of(DataType.INTEGER, DataType.BIGINT);
+
   /** Returns whether {@code value} is an OID alias or an array of them. */
   static boolean hasAliasType(Expression value) {
     return getScalarType(value.type()).isOidAlias();
@@ -88,7 +92,7 @@ record ObjectIdentifiers(ExpressionBinder expressions) {
 
   /**
    * Reads the quoted literals among {@code values}, which get a common type, as names if all typed
-   * values have one OID alias type.
+   * values other than plain integers have one OID alias type.
    */
   List<Expression> resolveQuotedNames(List<Expression> values) {
     if (values.stream().noneMatch(value -> value.type().isOidAlias())) {
@@ -99,6 +103,7 @@ record ObjectIdentifiers(ExpressionBinder expressions) {
         values.stream()
             .filter(value -> !coercion.isUntyped(value))
             .map(Expression::type)
+            .filter(type -> !PLAIN_INTEGER_TYPES.contains(type))
             .distinct()
             .toList();
     return types.size() > 1
