@@ -16,6 +16,8 @@ On the real programs, 26 statements on each of 6 views showed no hidden value. T
 
 **Cost.** Such users cannot see how their statements scan. The summaries that query nodes exchange have one more field.
 
-**Limit.** A client can measure the time of a statement, which depends on the pruned files, and a plan has a stage for hot buckets. Removing that would mean a full scan for every filter on a view. PostgreSQL's security barriers have the same channel.
+**Plans** had a stage for hot buckets. They are now omitted: see [N660](bug-N660-plan-depends-on-hidden-rows.md).
+
+**Limit.** A client can measure the time of a statement, which depends on the pruned files. Removing that would mean a full scan for every filter on a view. PostgreSQL's security barriers have the same channel.
 
 **Retest** (independent model tester, sessions). No counter leaked through `EXPLAIN`, `system.queries` or `/v1/status`. Iceberg's statistics were not tried. `ReusedResultsTest` read scan paths as a restricted user, and now reads them as the administrator.

@@ -6,6 +6,9 @@
 
 **Cause.** `Node.close` closes the listeners before the worker drains. The node accepts tasks for up to 30 s, and then gives them as little as 10 s.
 
-**Fix.** None yet. The node should refuse the tasks of other coordinators' new statements from SIGTERM on.
+**Fix.** From SIGTERM on, the worker and the combiner accept only the tasks of their own coordinator. Other coordinators send theirs elsewhere, as they already did if the node had no clients.
 
-**Test.** None yet.
+**Test.** `QueryLifecycleTest.completesAnExportThatStartsWhileAnotherNodeIsStopping` and `answersItsOwnClientsWhileAllNodesAreStopping`, with and without combiners.
+They call `QueryService.beginShutdown`; only the tester's script covers its call by `Node`.
+
+**Cost.** The stopping node's shards move to nodes with colder caches up to 30 s sooner.

@@ -16,11 +16,8 @@ public interface PlanExecutor {
    */
   Execution startQuery(Request request);
 
-  /**
-   * Returns the distributed plan as text lines for {@code EXPLAIN}. Without {@code showsConstants},
-   * each constant is a question mark.
-   */
-  List<String> explainQuery(Request request, boolean showsConstants);
+  /** Returns the distributed plan as text lines for {@code EXPLAIN}. */
+  List<String> explainQuery(Request request);
 
   /**
    * {@code inputs} holds the rows of each {@code PlanNode.Input}, indexed by its id. {@code

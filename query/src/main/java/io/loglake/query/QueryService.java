@@ -244,8 +244,8 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
   }
 
   @Override
-  public List<String> explainQuery(Request request, boolean showsConstants) {
-    return coordinator.explainQuery(request, showsConstants);
+  public List<String> explainQuery(Request request) {
+    return coordinator.explainQuery(request);
   }
 
   private void pingPeers() {
@@ -310,6 +310,14 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
             0,
             interval.toMillis(),
             TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Refuses further tasks of other coordinators, which {@link #close(Duration)} would cut short.
+   * The statements of this node's clients continue.
+   */
+  public void beginShutdown() {
+    worker.refuseRemoteTasks();
   }
 
   @Override

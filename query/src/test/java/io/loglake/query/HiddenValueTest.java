@@ -17,6 +17,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,9 +26,11 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Stores marked values in the rows and columns that views hide and in an ungranted table, and
@@ -120,6 +123,34 @@ class HiddenValueTest {
     assertThat(listScanCounts(view, "2024-05-31"))
         .as("scanned rows")
         .isEqualTo(listScanCounts(view, "2024-06-02"));
+  }
+
+  /** A hot bucket adds stages, and the row counts of a join's inputs decide their order. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT user_id, count(*) FROM %s GROUP BY 1",
+        "SELECT count(*) FROM %s JOIN (SELECT step FROM visible_events LIMIT 3000) AS other USING (step)"
+      })
+  @Timeout(180)
+  void explainsAQueryIndependentlyOfHiddenRows(String query) throws InterruptedException {
+    startCluster(1, "scan.streaming", "auto");
+    String view = createView(0, ViewStatements.VIEW_QUERIES.getFirst());
+    TestCluster.runStatement(admin, "GRANT SELECT ON visible_events TO partner");
+    String sql = "EXPLAIN " + query.formatted(view);
+    List<String> expected = runStatement(partner, sql);
+    List<String> fullPlan = runStatement(admin, sql);
+    Map<String, Object> hiddenRow = new HashMap<>(createEvent(new Random(1), 0));
+    hiddenRow.put("tenant", "b");
+
+    appendRows("events", Collections.nCopies(100_000, hiddenRow));
+    while (runStatement(admin, sql).equals(fullPlan)) {
+      Thread.sleep(50);
+    }
+
+    assertThat(runStatement(partner, sql))
+        .isEqualTo(expected)
+        .noneMatch(line -> line.contains("ERROR"));
   }
 
   /** The shapes of ReusedResultsTest, whose restricted user cannot read scan paths. */

@@ -26,6 +26,8 @@ import java.util.concurrent.atomic.DoubleAccumulator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What happens to a query and its resources when a node stops, a call is lost or a client idles.
@@ -84,6 +86,53 @@ class QueryLifecycleTest {
               TestCluster.runStatement(
                   cluster.openReferenceSession(), "SELECT count(*) FROM events"))
           .containsExactly("[" + rowCount + "]");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"96", "2"})
+  void completesAnExportThatStartsWhileAnotherNodeIsStopping(String maxFanOut)
+      throws InterruptedException {
+    try (TestCluster cluster =
+        createCluster(
+            directory,
+            3,
+            Map.of(
+                QueryService.SHUTDOWN_TIMEOUT.key(),
+                "0s",
+                QueryService.MAX_FAN_OUT.key(),
+                maxFanOut))) {
+      cluster.services.getLast().beginShutdown();
+      long rowCount = 0;
+
+      try (BatchStream rows =
+          cluster
+              .openSession()
+              .prepareStatement(LARGE_RESULT_QUERY, List.of())
+              .execute(List.of())
+              .rows()) {
+        rowCount += rows.readBatch().rowCount();
+        cluster.services.removeLast().close();
+        for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+          rowCount += batch.rowCount();
+        }
+      }
+
+      assertThat(
+              TestCluster.runStatement(
+                  cluster.openReferenceSession(), "SELECT count(*) FROM events"))
+          .containsExactly("[" + rowCount + "]");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"96", "2"})
+  void answersItsOwnClientsWhileAllNodesAreStopping(String maxFanOut) throws InterruptedException {
+    try (TestCluster cluster =
+        createCluster(directory, 3, Map.of(QueryService.MAX_FAN_OUT.key(), maxFanOut))) {
+      cluster.services.forEach(QueryService::beginShutdown);
+
+      assertMatchesReference(cluster, EXCHANGE_QUERY);
     }
   }
 

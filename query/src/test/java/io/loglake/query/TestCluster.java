@@ -397,7 +397,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
-    public List<String> explainQuery(Request request, boolean showsConstants) {
+    public List<String> explainQuery(Request request) {
       return List.of();
     }
   }

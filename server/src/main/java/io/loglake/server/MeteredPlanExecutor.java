@@ -42,8 +42,8 @@ final class MeteredPlanExecutor implements PlanExecutor {
   }
 
   @Override
-  public List<String> explainQuery(Request request, boolean showsConstants) {
-    return executor.explainQuery(request, showsConstants);
+  public List<String> explainQuery(Request request) {
+    return executor.explainQuery(request);
   }
 
   private void recordDuration(Timer.Sample sample, String sqlState) {

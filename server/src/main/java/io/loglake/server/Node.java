@@ -349,6 +349,8 @@ public final class Node implements AutoCloseable {
     // Running HTTP queries must finish before the executor closes.
     addService(http);
     addService(new PostgresServer(context, authenticator, sql::openSession, memory));
+    // Runs first, because the listeners wait for their clients.
+    addService(executor::beginShutdown);
   }
 
   private NodeInfo createNodeInfo(String rpcAddress, @Nullable BlobDisk blobDisk) {

@@ -10,13 +10,19 @@ import java.util.Locale;
 
 /** Produces the lines of EXPLAIN and EXPLAIN ANALYZE. */
 final class ExplainReport {
+  private static final String OMITTED_PLAN =
+      "Plan omitted: the statement reads a view of tables that the user may not read";
+
   private ExplainReport() {}
 
   /** With {@code analyze}, runs the plan, discards its rows and appends the measurements. */
   static List<String> explainPlan(
       PlanRunner runner, QueryPlan plan, boolean analyze, long startNanos) {
     long planningNanos = System.nanoTime() - startNanos;
-    List<String> lines = new ArrayList<>(runner.explainPlan(plan));
+    // A plan depends on hidden rows by its join order, its stages and the results of subqueries.
+    List<String> lines =
+        new ArrayList<>(
+            runner.readsHiddenValues() ? List.of(OMITTED_PLAN) : runner.explainPlan(plan));
     if (!analyze) {
       return lines;
     }

@@ -45,7 +45,6 @@ final class PlanRunner implements SubplanRunner, AutoCloseable {
   private final AtomicLong reservedBytes = new AtomicLong();
   private volatile @Nullable LogLakeException cancellationCause;
   private volatile long deadlineNanos;
-  private boolean hasOpenedPlan;
 
   PlanRunner(SqlService service, StatementEnvironment environment, String queryId) {
     this.service = service;
@@ -75,7 +74,6 @@ final class PlanRunner implements SubplanRunner, AutoCloseable {
 
   @Override
   public BatchStream openPlan(QueryPlan plan) {
-    hasOpenedPlan = true;
     Supplier<BatchStream> opener = () -> openNode(plan.root(), plan, new HashMap<>());
     return plan.readsHiddenValues() ? ErrorRedaction.openRedacted(opener) : opener.get();
   }
@@ -103,15 +101,10 @@ final class PlanRunner implements SubplanRunner, AutoCloseable {
   }
 
   private List<String> explainNode(PlanNode node, QueryPlan plan) {
-    // The result of a subquery that ran during binding is a constant of the plan, or folded into
-    // one.
-    boolean showsConstants = !(plan.readsHiddenValues() && hasOpenedPlan);
     return readsTable(node)
         ? service
             .getExecutor()
-            .explainQuery(
-                createRequest(node, Collections.nCopies(plan.inputs().size(), List.of())),
-                showsConstants)
+            .explainQuery(createRequest(node, Collections.nCopies(plan.inputs().size(), List.of())))
         : PlanText.formatPlan(node);
   }
 

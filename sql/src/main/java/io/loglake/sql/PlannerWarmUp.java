@@ -83,7 +83,7 @@ final class PlannerWarmUp implements PlanExecutor {
   }
 
   @Override
-  public List<String> explainQuery(Request request, boolean showsConstants) {
+  public List<String> explainQuery(Request request) {
     return List.of();
   }
 }

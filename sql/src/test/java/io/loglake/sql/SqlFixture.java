@@ -152,7 +152,7 @@ final class SqlFixture implements PlanExecutor {
   }
 
   @Override
-  public List<String> explainQuery(Request request, boolean showsConstants) {
+  public List<String> explainQuery(Request request) {
     return List.of(request.plan().toString());
   }
 

@@ -36,13 +36,13 @@ public final class Combiner {
 
   /** Handles {@link Protocol#RUN_GROUP_TASK}. Canceling the future cancels the workers' tasks. */
   public CompletableFuture<byte[]> runGroupTask(byte[] message) {
-    if (worker.isDraining()) {
-      return CompletableFuture.failedFuture(
-          new LogLakeException(ErrorCode.UNAVAILABLE, "The combiner is shutting down"));
-    }
     long arrivalNanos = System.nanoTime();
     ByteBuffer frames = ByteBuffer.wrap(message);
     Protocol.GroupTaskRequest request = Protocol.readValue(frames, Protocol.GroupTaskRequest.class);
+    if (worker.refusesTask(request.task())) {
+      return CompletableFuture.failedFuture(
+          new LogLakeException(ErrorCode.UNAVAILABLE, "The combiner is shutting down"));
+    }
     QueryAccount account = new QueryAccount(services.memory(), request.task());
     CompletableFuture<byte[]> response =
         CompletableFuture.supplyAsync(

@@ -138,7 +138,7 @@ public final class Coordinator implements PlanExecutor {
   }
 
   @Override
-  public List<String> explainQuery(Request request, boolean showsConstants) {
+  public List<String> explainQuery(Request request) {
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot(request.snapshotId())) {
       return StagePrinter.formatStages(
           Fragmenter.createRootStage(
@@ -150,8 +150,7 @@ public final class Coordinator implements PlanExecutor {
                       .layouts()
                       .getLayout(shards.getTableId())
                       .selectEntries(shards)
-                      .isEmpty()),
-          showsConstants);
+                      .isEmpty()));
     }
   }
 }

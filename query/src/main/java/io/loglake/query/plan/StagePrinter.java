@@ -18,14 +18,11 @@ import java.util.stream.Collectors;
 public final class StagePrinter {
   private final List<Stage> stages = new ArrayList<>();
   private final List<String> lines = new ArrayList<>();
-  private final boolean showsConstants;
 
-  private StagePrinter(boolean showsConstants) {
-    this.showsConstants = showsConstants;
-  }
+  private StagePrinter() {}
 
-  public static List<String> formatStages(Stage root, boolean showsConstants) {
-    StagePrinter printer = new StagePrinter(showsConstants);
+  public static List<String> formatStages(Stage root) {
+    StagePrinter printer = new StagePrinter();
     printer.getStageNumber(root);
     for (int index = 0; index < printer.stages.size(); index++) {
       Stage stage = printer.stages.get(index);
@@ -81,7 +78,7 @@ public final class StagePrinter {
                       + sort.keys().stream()
                           .map(key -> "#" + key.column() + (key.descending() ? " DESC" : ""))
                           .toList()
-                      + (sort.limit() < 0 ? "" : " limit " + (showsConstants ? sort.limit() : "?"));
+                      + (sort.limit() < 0 ? "" : " limit " + sort.limit());
               case PlanNode.Join join ->
                   "Join " + join.type() + " " + join.leftKeys() + " = " + join.rightKeys();
               case PlanNode.Window window ->
@@ -118,7 +115,6 @@ public final class StagePrinter {
   private String formatExpression(Expression expression) {
     return switch (expression) {
       case Expression.ColumnReference reference -> "#" + reference.index();
-      case Expression.Literal _ when !showsConstants -> "?";
       case Expression.Literal(Object value, DataType type) ->
           value == null ? "NULL" : "'" + ValueText.format(value, type) + "'";
       case Expression.Call call ->

@@ -50,6 +50,7 @@ public final class Worker implements AutoCloseable {
 
   private final AtomicLong finishedScanCount = new AtomicLong();
 
+  private final String nodeId;
   private final ShardOwnership ownership;
   private final Task.Resources resources;
   private final ExecutorService driverThreads =
@@ -63,6 +64,7 @@ public final class Worker implements AutoCloseable {
   /** The tasks that have been accepted and not yet answered. */
   private final Set<Task> pendingTasks = ConcurrentHashMap.newKeySet();
 
+  private volatile boolean refusesRemoteTasks;
   private volatile boolean isDraining;
 
   public Worker(
@@ -73,6 +75,7 @@ public final class Worker implements AutoCloseable {
       MemoryPool memory,
       RpcServer server,
       RpcClient rpc) {
+    nodeId = node.nodeId();
     this.ownership = ownership;
     outputs = new HeldOutputs(node, catalog, memory, server, rpc, driverThreads);
     resources =
@@ -129,7 +132,7 @@ public final class Worker implements AutoCloseable {
     Task task = new Task(Protocol.readValue(frames, TaskRequest.class), resources);
     // Added before the check, so that a drain either sees the task or refuses it.
     pendingTasks.add(task);
-    if (isDraining) {
+    if (refusesTask(task.getRequest())) {
       pendingTasks.remove(task);
       task.close();
       return CompletableFuture.failedFuture(createShutdownError());
@@ -182,8 +185,9 @@ public final class Worker implements AutoCloseable {
     return outputs;
   }
 
-  public boolean isDraining() {
-    return isDraining;
+  /** Returns whether the shutdown of this node has advanced too far for {@code request}. */
+  public boolean refusesTask(TaskRequest request) {
+    return isDraining || (refusesRemoteTasks && !request.coordinatorId().equals(nodeId));
   }
 
   public boolean isIdle() {
@@ -287,6 +291,11 @@ public final class Worker implements AutoCloseable {
     outputs.releaseAll();
     driverThreads.shutdown();
     scanThreads.shutdown();
+  }
+
+  /** As {@link #startDraining}, but still accepts the tasks of this node's coordinator. */
+  public void refuseRemoteTasks() {
+    refusesRemoteTasks = true;
   }
 
   /** Refuses further tasks, which their coordinators then send to another worker. */
