@@ -2,6 +2,7 @@ package io.loglake.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.loglake.cache.DictionaryLease;
 import io.loglake.cache.ReadContext;
@@ -18,6 +19,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.memory.SimpleQueryContext;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.covering.CoveringIndex;
@@ -102,6 +104,51 @@ class GrowingDictionaryTest {
 
       assertThat(Bitmaps.countBits(rows.createRowBitmap(reader))).isEqualTo(2000);
     }
+  }
+
+  @Test
+  void groupsASegmentWhoseCodesAllExceedTheGroupLimitAfterAnotherLoad(@TempDir Path directory) {
+    table.close();
+    table = new TestTable(SCHEMA, directory, Map.of("scan.result_reuse", "never"));
+    PlanNode plan =
+        Plans.aggregate(
+            plans.scan(List.of()),
+            List.of(plans.column("kind")),
+            List.of(Plans.Measure.of("count")));
+    replaceRows(10, _ -> "first");
+    // The third use of a shape selects the covering index.
+    IntStream.range(0, 2).forEach(_ -> execute(plan));
+    TestTable.Snapshot snapshot = replaceRows(10, _ -> "last");
+    replaceRows(CoveringIndex.CODE_LIMIT + 1, row -> "k" + row);
+    QueryContext delegate = new SimpleQueryContext();
+    AtomicBoolean hasLoaded = new AtomicBoolean();
+    QueryContext context =
+        Reflection.newProxy(
+            QueryContext.class,
+            (_, method, arguments) -> {
+              // The kernel records its use after it has checked the size of the dictionary.
+              if (method.getName().equals("getTaskIdentity") && !hasLoaded.getAndSet(true)) {
+                execute(
+                    Plans.aggregate(
+                        plans.scan(List.of()),
+                        List.of(plans.column("kind")),
+                        List.of(Plans.Measure.of("max", plans.column("user_id")))));
+              }
+              return method.invoke(delegate, arguments);
+            });
+
+    assertThat(table.execute(plan, snapshot, List.of(SHARD), context))
+        .containsExactly(List.of("last", 10L));
+    assertThat(hasLoaded).isTrue();
+  }
+
+  @CanIgnoreReturnValue
+  private TestTable.Snapshot replaceRows(int rowCount, IntFunction<String> getKind) {
+    table.commitChange(
+        TableChange.Operation.ALTER,
+        List.of(table.writeFile(1, List.of(createRows(rowCount, _ -> "user", getKind)))),
+        table.getSnapshot().files());
+    return table.getSnapshot();
   }
 
   @Test

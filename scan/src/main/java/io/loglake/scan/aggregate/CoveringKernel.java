@@ -54,7 +54,8 @@ public final class CoveringKernel {
     ValueDictionary.NULL_CODE, ValueDictionary.NULL_CODE + 1
   };
 
-  private static final int[] ALL_CODES = {0, CoveringIndex.CODE_LIMIT};
+  /** Includes codes too large for a group, so that their segment is declined and not skipped. */
+  private static final int[] ALL_CODES = {0, CoveringIndex.INDEXED_CODE_LIMIT};
 
   private final ScanTask task;
   private final MemoryAccount memory;
