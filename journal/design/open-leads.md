@@ -12,19 +12,17 @@ These were seen once or only read. None has a test.
 | Catalog | With one member down, N87's resignations raised statement latency to 13 s. A 196 MiB catalog spent 15 s in full collections. |
 | Catalog | Each dropped table leaves two properties and seven metric series of a writer. |
 | Query | `GROUP BY` on 2.5 GB of wide keys took over 150 s on a busy machine. Wide arrays get `53200` at limits of 16 to 32 MiB. |
-| Query | Unnamed statements and the number of adaptive index entries have no heap bound. |
-| SQL | `pg_typeof(nullif(NULL, smallint_column))` is `integer`. |
+| Query | The number of adaptive index entries has no heap bound. |
 | SQL | Joins and spills under faults are barely tested. |
-| Import | Progress that is rebuilt after a catalog restore is confirmed unchecked, as may be records that retention deletes during the first transaction. |
 | Kafka | A topic in message format 0.10 had duplicates in two of three runs, probably resends of a producer without idempotence. A clone with copied Kafka disks may contact the original's controllers. One hang like N210 is unexplained. |
 | Kafka | A rolled-back controller of three halted once during a restore, probably through N204's gap. No record was lost. `CREATE TABLE` gets `58030` for seconds after a clone's restore. |
 | Memory | SQL clients that pipeline small statements without reading each hold up to 256 KiB outside N214's limit. A canceled checkpoint releases its budget while its encoder may still run. |
 | Import | An admin call that spans both a backward clock step and a broker failure may still hang (N216). |
 | Kafka | A verification can shorten segments while `segment-sizes.v1` exists, so a restart during it may report false damage. A gap while replication rises from one to three may wait forever. Malformed `quorum-state` on two controllers makes both wait. |
-| Ingest | `hasRecordsOfUnknownTable` accepts the offsets of only some partitions. A deposed leader's end offset could lower `freshness_ms`. With 5 minutes of clock skew, `TrimLock` can expire early. |
-| Restore | `ADD COLUMN` is refused during a replay, so after a restore of an older backup, the replayed records lose the fields of later columns. `system.ingest_partitions.next_offset` goes back during a replay. |
+| Ingest | A deposed leader's end offset could lower `freshness_ms`. |
+| Restore | `system.ingest_partitions.next_offset` goes back during a replay. |
 | Blob | A disk that its recorded position admitted may then admit rolled-back peers. A catalog that `trust_local_state` resumes after a rollback may reuse the snapshot ids of such positions. A process on the wrong bucket stays ready. |
-| Query | Beside many idle wide cursors, a `FETCH` timed out instead of failing with `53000`. Nothing bounds the windows that `StreamedColumn.readValues` requests at once. Executing a completed portal again gives `34000`. |
+| Query | Nothing bounds the windows that `StreamedColumn.readValues` requests at once. |
 | Tools | On S3, `verify` passes a file with a corrupt Parquet footer or index; SQL answers stay right. |
 | Kafka | A history of 431,480 records and 26 faults at ee982789 stored one record of a librdkafka producer twice. It was in flight for 12.6 s during a power loss and a clock step, beside an out-of-order sequence error, which fits WA19. The record has no offsets to prove that. |
 | Local cluster | A paused node escapes the version check. After the TLS files move, a partial `cluster start --set` fails on the old paths. |

@@ -3,10 +3,12 @@ package io.loglake.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.loglake.cache.shard.ShardCache;
 import io.loglake.cache.shard.ShardMaintenance;
 import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
@@ -16,6 +18,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.Plans.Measure;
 import io.loglake.scan.streaming.StreamingPolicy;
+import io.loglake.testing.ExpectedFailure;
 import io.loglake.workload.EventBatchBuilder;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventSchema;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -216,6 +220,55 @@ class UnreachableFilesTest {
 
     assertThatThrownBy(attempt::get).hasMessageContaining("No replica");
     assertThat(attempt.get()).isEqualTo(expected);
+  }
+
+  /** A query has three attempts, and the first task that fails cancels the others. */
+  @Test
+  @ExpectedFailure(value = "CH16", message = "No replica")
+  void answersAStreamedScanFromTheCacheWhileThreeShardsHaveUnreachableFiles() {
+    int shardBucketCount = Buckets.BUCKET_COUNT / 3;
+    List<Shard> shards =
+        IntStream.range(0, 3)
+            .mapToObj(
+                index ->
+                    Shard.of(
+                        new BucketRange(index * shardBucketCount, (index + 1) * shardBucketCount)))
+            .toList();
+    IntStream.range(0, 12).forEach(_ -> appendRows(2));
+    List<DataFile> outputs = List.of();
+    for (DataFile input : table.getSnapshot().files()) {
+      outputs =
+          shards.stream()
+              .map(shard -> table.writeFile(1, table.readRows(List.of(input), shard)))
+              .toList();
+      table.commitChange(TableChange.Operation.COMPACT, outputs, List.of(input));
+    }
+    PlanNode plan =
+        Plans.aggregate(
+            plans.scan(List.of(plans.compare("page", "<>", "absent"))),
+            List.of(),
+            List.of(Measure.of("count")));
+    Function<StreamingPolicy, List<List<List<Object>>>> attempt =
+        policy ->
+            shards.stream()
+                .map(
+                    shard ->
+                        table.execute(
+                            plan,
+                            table.getSnapshot(),
+                            List.of(shard),
+                            new SimpleQueryContext(),
+                            policy))
+                .toList();
+    List<List<List<Object>>> expected = attempt.apply(StreamingPolicy.NEVER);
+    outputs.forEach(file -> table.store.unreachablePaths.add(file.path()));
+    assertThat(attempt.apply(StreamingPolicy.NEVER)).isEqualTo(expected);
+
+    for (int index = 0; index < 2; index++) {
+      var _ = catchThrowable(() -> attempt.apply(StreamingPolicy.ALWAYS));
+    }
+
+    assertThat(attempt.apply(StreamingPolicy.ALWAYS)).isEqualTo(expected);
   }
 
   private DataFile compactFiles(List<DataFile> inputs, int level) {

@@ -176,6 +176,13 @@ SELECT 'int'::regtype, 'pg_catalog.int8[]'::regtype, 'VARCHAR(3)'::regtype::oid,
         "SELECT ARRAY[1, 'day_sales', 'status_codes'::regclass]::text");
   }
 
+  /** psql's description of a relation starts with its row in pg_class. */
+  @Test
+  @ExpectedFailure(value = "RC1", message = "actual=[]")
+  void listsPgClassInPgClass() {
+    comparison.assertSameResults("SELECT relname FROM pg_class WHERE relname = 'pg_class'");
+  }
+
   @Test
   void givesNullIfOfAnUntypedNullTheTypeOfItsSecondOperand() {
     comparison.assertSameResults(
