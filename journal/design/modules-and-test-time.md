@@ -41,3 +41,23 @@ Renaming the topic would have left every other pair of 22 classes open to the sa
 `QueryLifecycleTest.avoidsAWorkerThatOnlyItsCombinerReaches` failed one full run, and 18 of 18 times as the first test of a JVM: the answer was right, but no output was fetched, so its fault never occurred.
 Other keys and waiting for the layout did not help. The test now also tries the other coordinators until one fetches, and passes 16 of 16 runs, half of them in a new JVM.
 That the first coordinator runs the lookup itself while the owner looks slow is an inference.
+
+## The fault runner's timeout
+
+CI failed at a6341b34 because two runs of `FaultRunnerTest` exceeded the 3 minutes that `Programs.run` gives any subprocess. Neither had stalled: the longest finished step took 51 s, and the other
+integration tests of that run took two to three times as long as usual. The first guess was that recovery had become slower. It had not. Seconds for the two commands, in three alternating runs on 8 cores each:
+
+| Faults | Load | e1bb715b | a6341b34 |
+|---|---|---|---|
+| Crashes | None | 125, 104, 97 | 111, 104, 100 |
+| Crashes | Two busy loops on each core | 162, 136, 132 | 143, 144, 132 |
+| Cuts | None | 119, 99, 99 | 103, 101, 96 |
+| Cuts | Two busy loops on each core | 173, 143, 136 | 152, 143, 139 |
+
+All 24 histories were correct. There were two causes:
+
+- The test's 16 JVMs competed with five other clusters and five modules' tests. `scripts/test` now runs its three cases last, with nothing beside them.
+- The limit was on the sum of a cluster's start, up to five faults and the final check, so it measured the machine. It also equalled the runner's own limit for one repair, which could therefore never report.
+  Each step now has 85 s. On an idle machine the old limit left any one step at least 88 s, so one slow recovery fails no later than before. The sum is no longer limited.
+
+Faults, seed, rate and the checker's limits are unchanged.
