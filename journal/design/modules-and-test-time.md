@@ -61,3 +61,5 @@ All 24 histories were correct. There were two causes:
   Each step now has 85 s. On an idle machine the old limit left any one step at least 88 s, so one slow recovery fails no later than before. The sum is no longer limited.
 
 Faults, seed, rate and the checker's limits are unchanged.
+The new form passed ten of ten runs: five on idle cores (95 to 115 s for all three cases), and five with two busy loops on each core (139 to 178 s). At a load average of 400, with 30% of the
+CPU time stolen by the host, all three clusters needed over 85 s to start, and the test failed.
