@@ -22,8 +22,7 @@ These were seen once or only read. None has a test.
 | Ingest | A deposed leader's end offset could lower `freshness_ms`. |
 | Restore | `system.ingest_partitions.next_offset` goes back during a replay. |
 | Blob | A disk that its recorded position admitted may then admit rolled-back peers. A catalog that `trust_local_state` resumes after a rollback may reuse the snapshot ids of such positions. A process on the wrong bucket stays ready. |
-| Query | Nothing bounds the windows that `StreamedColumn.readValues` requests at once. |
-| Tools | On S3, `verify` passes a file with a corrupt Parquet footer or index; SQL answers stay right. |
+| Query | |
 | Kafka | A history of 431,480 records and 26 faults at ee982789 stored one record of a librdkafka producer twice. It was in flight for 12.6 s during a power loss and a clock step, beside an out-of-order sequence error, which fits WA19. The record has no offsets to prove that. |
 | Local cluster | A paused node escapes the version check. After the TLS files move, a partial `cluster start --set` fails on the old paths. |
 
