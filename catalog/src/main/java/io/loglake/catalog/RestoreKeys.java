@@ -8,6 +8,9 @@ public final class RestoreKeys {
    */
   public static final String ORIGINAL_CLUSTER_KEY = "restore/original_cluster";
 
+  /** Exists if the last restore passed over a newer backup, and so may have undone DDL. */
+  public static final String OLDER_BACKUP_KEY = "restore/older_backup";
+
   private RestoreKeys() {}
 
   /**

@@ -2,6 +2,7 @@ package io.loglake.sql;
 
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.ReplayProgress;
+import io.loglake.catalog.RestoreKeys;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.engine.expression.ExpressionCompiler;
@@ -23,7 +24,10 @@ final class ReplayCheck {
 
   private ReplayCheck() {}
 
-  /** Refuses {@code command} if the replay would then decode saved records differently. */
+  /**
+   * Refuses {@code command} if the replay would then decode saved records differently. After the
+   * restore of an older backup, the replay needs the commands that the restore has undone.
+   */
   static void checkAlteration(DefinitionBatch batch, Command.AlterTable command) {
     boolean changesDecoding =
         switch (command) {
@@ -36,7 +40,7 @@ final class ReplayCheck {
               !Collections.disjoint(set.options().keySet(), DECODING_OPTIONS);
           case Command.RenameTable _, Command.ResumeIngest _ -> false;
         };
-    if (changesDecoding) {
+    if (changesDecoding && batch.findProperty(RestoreKeys.OLDER_BACKUP_KEY).isEmpty()) {
       batch
           .findTable(command.tableName())
           .ifPresent(table -> ReplayProgress.checkNotPending(batch, table));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.ReplayProgress;
+import io.loglake.catalog.RestoreKeys;
 import io.loglake.core.ErrorCode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +80,20 @@ final class ReplayCheckTest {
         .forEach(replay -> replay.recordCompletion(fixture.catalog, createdSnapshotId));
     fixture.queryRows("BEGIN");
     fixture.queryRows(sql);
+  }
+
+  @Test
+  void acceptsAColumnChangeButNoTruncationAfterTheRestoreOfAnOlderBackup() {
+    fixture.queryRows("CREATE TABLE numbers (id BIGINT) WITH (source = 'none')");
+    try (CatalogSnapshot snapshot = fixture.catalog.openLatestSnapshot()) {
+      recordRestore(snapshot, "numbers");
+    }
+    fixture.catalog.compareAndSetProperty(RestoreKeys.OLDER_BACKUP_KEY, 0, "");
+
+    fixture.queryRows("ALTER TABLE numbers ADD COLUMN added BIGINT");
+
+    assertErrorCode(fixture.session, "TRUNCATE numbers", ErrorCode.UNAVAILABLE);
+    assertErrorCode(fixture.session, "SELECT added FROM numbers", ErrorCode.UNAVAILABLE);
   }
 
   @Test

@@ -180,13 +180,19 @@ public final class CatalogRestorer {
     if (!options.isClone()) {
       reportAbsentKafkaNodes(image);
     }
+    boolean hasNewerBackup =
+        options.backupPath() instanceof String requestedPath
+            && backups
+                .findNewestBackup(CatalogBackups.parseStorageId(requestedPath))
+                .filter(newestPath -> !newestPath.equals(requestedPath))
+                .isPresent();
     return new CatalogState.Image(
         image.header(),
         image.sequence(),
         new SnapshotState.Image(image.baseSnapshot().snapshotId(), tables.getTables(), null),
         List.of(),
         image.nodes(),
-        RestoredProperties.createProperties(image, tables, options, state),
+        RestoredProperties.createProperties(image, tables, options, state, hasNewerBackup),
         image.finalPositions());
   }
 

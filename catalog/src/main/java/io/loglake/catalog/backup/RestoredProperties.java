@@ -25,8 +25,14 @@ final class RestoredProperties {
       CatalogState.Image backup,
       RestoredTables tables,
       RestoreOptions options,
-      CatalogState state) {
+      CatalogState state,
+      boolean hasNewerBackup) {
     var result = new RestoredProperties(backup);
+    if (hasNewerBackup) {
+      result.setValue(RestoreKeys.OLDER_BACKUP_KEY, "");
+    } else {
+      result.properties.remove(RestoreKeys.OLDER_BACKUP_KEY);
+    }
     boolean wasRestored = backup.baseSnapshot().snapshotId() >= Incarnation.RESTORE_ID_GAP;
     if (options.isClone() || !CatalogBackups.shareNode(backup.nodes(), state.getNodes())) {
       result.properties.remove(RestoreKeys.ORIGINAL_CLUSTER_KEY);

@@ -82,6 +82,22 @@ class RestoreWindowTest {
     assertThat(other.findPropertyValue(RestoreKeys.ORIGINAL_CLUSTER_KEY)).isEmpty();
   }
 
+  @ParameterizedTest(name = "isOlder={0}")
+  @ValueSource(booleans = {false, true})
+  void recordsWhetherTheRestorePassedOverANewerBackup(boolean isOlder) throws IOException {
+    client.openLatestSnapshot().close();
+    String olderPath = client.findBackupPath().orElseThrow();
+    createTable(client, "later");
+    client.openLatestSnapshot().close();
+    String newestPath = client.findBackupPath().orElseThrow();
+    emptyCatalog();
+
+    client.restoreBackup(isOlder ? olderPath : newestPath);
+
+    assertThat(client.findPropertyValue(RestoreKeys.OLDER_BACKUP_KEY).isPresent())
+        .isEqualTo(isOlder);
+  }
+
   @Test
   void refusesSnapshotsFromBeforeTheEndOfTheReplay() throws IOException {
     client.createTable("inserted", TestTables.COLUMNS, Map.of("source", "none"));
