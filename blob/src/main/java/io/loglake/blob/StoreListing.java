@@ -1,6 +1,7 @@
 package io.loglake.blob;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.loglake.blob.BlobProtocol.ObjectList;
 import io.loglake.blob.BlobProtocol.WritePart;
@@ -30,7 +31,8 @@ import java.util.stream.Gatherers;
  * <p>Unless {@code blob.min_replicas} is 1, an object is on two disks, so a listing may lack one
  * node. A catalog object also has an empty marker on a majority of the nodes, so a listing of those
  * may lack any minority. A disk that has not yet copied the markers, or for other objects its
- * replicas, counts as lacking, unless every node answers.
+ * replicas, counts as lacking, unless every node answers. journal/design/power-loss-or-rollback.md
+ * derives the bounds for faulty disks.
  */
 final class StoreListing {
   /** The number of faulty disks that the store tolerates. */
@@ -165,7 +167,7 @@ final class StoreListing {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,
           ("Too few blob nodes have answered and caught up for a complete listing; start the"
-                  + " others and retry, or decommission those that are lost: prefix=%s, nodeIds=%s")
+                  + " others with their own disks and retry, or decommission those that are lost: prefix=%s, nodeIds=%s")
               .formatted(prefix, Iterables.limit(blockingNodeIds, 10)));
     }
     // Too few nodes for a write cannot be the whole store. They may be blank disks beside an
@@ -190,28 +192,73 @@ final class StoreListing {
       int rolledBackCount,
       Map<String, ObjectList> lists) {
     Set<String> nodeIds = collectNodeIds(expectedDiskIdsByNodeId.keySet(), lists);
+    Set<String> blockingNodeIds =
+        findBlockingNodeIds(nodeIds, prefix, expectedDiskIdsByNodeId, rolledBackCount, lists);
+    if (!blockingNodeIds.isEmpty() || expectedDiskIdsByNodeId.isEmpty()) {
+      return blockingNodeIds;
+    }
+    // Nodes that were added since may have copied their markers from rolled-back disks.
+    return findBlockingNodeIds(
+        Sets.intersection(nodeIds, expectedDiskIdsByNodeId.keySet()),
+        prefix,
+        expectedDiskIdsByNodeId,
+        rolledBackCount,
+        lists);
+  }
+
+  /** As the other overload, for the quorums of {@code nodeIds}. */
+  private Set<String> findBlockingNodeIds(
+      Set<String> nodeIds,
+      String prefix,
+      Map<String, String> expectedDiskIdsByNodeId,
+      int rolledBackCount,
+      Map<String, ObjectList> lists) {
     Set<String> lackingNodeIds = new TreeSet<>(nodeIds);
     boolean usesMarkers = areMarkersInUse(prefix, lists);
-    lists.forEach(
-        (nodeId, list) -> {
-          DiskState state = list.getDiskState();
-          // A blank disk that meets no peer in an emptied catalog reports that it has caught up.
-          String expectedDiskId = expectedDiskIdsByNodeId.getOrDefault(nodeId, "");
-          boolean isReplaced = !expectedDiskId.isEmpty() && !expectedDiskId.equals(state.diskId());
-          if (!isReplaced && (usesMarkers ? state.hasMarkers() : state.isCaughtUp())) {
-            lackingNodeIds.remove(nodeId);
-          }
-        });
-    long unverifiedCount =
-        lists.entrySet().stream()
-            .filter(list -> !list.getValue().isCurrent() && !lackingNodeIds.contains(list.getKey()))
-            .count();
-    long lackingCount = lackingNodeIds.size() + Math.min(rolledBackCount, unverifiedCount);
+    int unverifiedCount = 0;
+    for (var entry : Maps.filterKeys(lists, nodeIds::contains).entrySet()) {
+      DiskState state = entry.getValue().getDiskState();
+      // A blank disk that meets no peer in an emptied catalog reports that it has caught up.
+      String expectedDiskId = expectedDiskIdsByNodeId.getOrDefault(entry.getKey(), "");
+      boolean isReplaced = !expectedDiskId.isEmpty() && !expectedDiskId.equals(state.diskId());
+      if (!isReplaced && (usesMarkers ? state.hasMarkers() : state.isCaughtUp())) {
+        lackingNodeIds.remove(entry.getKey());
+        unverifiedCount += entry.getValue().isCurrent() ? 0 : 1;
+      }
+    }
+    if (lists.keySet().containsAll(nodeIds)) {
+      // Only a disk that was replaced can still add to the lists. It is one of the faulty disks.
+      Set<String> replacedNodeIds = findNodesOfAbsentDisks(nodeIds, expectedDiskIdsByNodeId, lists);
+      int faultyCount =
+          replacedNodeIds.size()
+              + Math.clamp(rolledBackCount - replacedNodeIds.size(), 0, unverifiedCount);
+      boolean isComplete = !lists.isEmpty() && 2 * faultyCount <= nodeIds.size();
+      return isComplete ? Set.of() : replacedNodeIds;
+    }
+    int lackingCount = lackingNodeIds.size() + Math.min(rolledBackCount, unverifiedCount);
+    // A majority must answer. Half of the nodes suffice to include a holder of every marker.
     boolean isComplete =
-        lists.keySet().containsAll(nodeIds)
-            || (lackingCount <= 1 && (usesMarkers || placement.getMinReplicaCount() > 1))
-            || (2 * lackingCount < nodeIds.size() && usesMarkers);
+        (lackingCount <= 1 && (usesMarkers || placement.getMinReplicaCount() > 1))
+            || (usesMarkers
+                && 2 * lackingNodeIds.size() < nodeIds.size()
+                && 2 * lackingCount <= nodeIds.size());
     return isComplete && !lists.isEmpty() ? Set.of() : lackingNodeIds;
+  }
+
+  /** Returns those of {@code nodeIds} whose expected disk has answered under no node id. */
+  private static Set<String> findNodesOfAbsentDisks(
+      Set<String> nodeIds,
+      Map<String, String> expectedDiskIdsByNodeId,
+      Map<String, ObjectList> lists) {
+    Set<String> diskIds =
+        lists.values().stream()
+            .map(list -> list.getDiskState().diskId())
+            .collect(Collectors.toSet());
+    return Sets.intersection(
+        nodeIds,
+        Maps.filterValues(
+                expectedDiskIdsByNodeId, diskId -> !diskId.isEmpty() && !diskIds.contains(diskId))
+            .keySet());
   }
 
   private Set<String> collectNodeIds(Set<String> expectedNodeIds, Map<String, ObjectList> lists) {

@@ -6,6 +6,7 @@ import io.loglake.catalog.state.Command;
 import io.loglake.catalog.state.Delta;
 import io.loglake.catalog.state.ManifestStore;
 import io.loglake.catalog.state.ObjectPaths;
+import io.loglake.catalog.state.Suspension;
 import io.loglake.catalog.state.TableState;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
@@ -210,9 +211,7 @@ public final class CatalogBackups {
    * record which blob nodes exist.
    */
   void checkNewestBackup(String path, CatalogState.Image image) {
-    Map<String, String> diskIdsByNodeId =
-        listBlobNodes(image).stream()
-            .collect(Collectors.toMap(NodeInfo::nodeId, NodeInfo::getBlobDiskId));
+    Map<String, String> diskIdsByNodeId = Suspension.collectDiskIds(image.nodes());
     if (diskIdsByNodeId.isEmpty()) {
       return;
     }

@@ -92,7 +92,7 @@ public final class StoreOwnership {
     // A log that lost even its first entry is not current, whatever the operator declares.
     return trustsLocalState && suspension.sequence() > 1
         ? new ReachableNodesStore(objectStore)
-        : new RollbackTolerantStore(objectStore);
+        : new RollbackTolerantStore(objectStore, suspension.getExpectedDiskIds());
   }
 
   /** A log that lost even its first entry has a new storage id, so any backup may be its own. */
@@ -129,13 +129,16 @@ public final class StoreOwnership {
 
   /** Lists as a restore does: blob disks may have been rolled back together with the catalog. */
   private static final class RollbackTolerantStore extends ForwardingObjectStore {
-    RollbackTolerantStore(ObjectStore delegate) {
+    private final Map<String, String> expectedDiskIdsByNodeId;
+
+    RollbackTolerantStore(ObjectStore delegate, Map<String, String> expectedDiskIdsByNodeId) {
       super(delegate);
+      this.expectedDiskIdsByNodeId = expectedDiskIdsByNodeId;
     }
 
     @Override
     public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(String prefix) {
-      return listObjectsFromQuorum(prefix, Map.of());
+      return listObjectsFromQuorum(prefix, expectedDiskIdsByNodeId);
     }
   }
 }

@@ -76,7 +76,16 @@ final class OwnershipApplier {
     if (!header.catalogId().equals(suspend.catalogId())) {
       return createHistoryConflict();
     }
-    var suspension = new Suspension(suspend.needsRestore(), suspend.reason(), getActiveSequence());
+    Suspension previous = header.suspension();
+    var suspension =
+        new Suspension(
+            suspend.needsRestore(),
+            suspend.reason(),
+            getActiveSequence(),
+            // A disk that registered during a suspension has acknowledged nothing.
+            previous == null
+                ? Suspension.collectDiskIds(state.getNodes())
+                : previous.diskIdsByNodeId());
     return deltaEmitter.apply(
         new Delta.HeaderChange(header.withSuspension(suspend.newCatalogId(), suspension)));
   }

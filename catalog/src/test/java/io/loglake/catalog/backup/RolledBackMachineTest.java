@@ -144,6 +144,50 @@ class RolledBackMachineTest {
         .hasMessageNotContaining("catalog.trust_local_state");
   }
 
+  @Test
+  void comparesWithTheBlobDisksFromBeforeTheFirstReboot(@TempDir Path directory)
+      throws IOException {
+    var store = new RolledBackStore();
+    try (var cluster = new TestCluster(directory, 1, store).startAll()) {
+      CatalogClient client = cluster.startClient("client");
+      createTable(client, "events");
+      registerBlobDisk(client, "original");
+      rebootWithoutBlobNode(cluster, store);
+      registerBlobDisk(client, "empty");
+      rebootWithoutBlobNode(cluster, store);
+
+      int listingCount = store.refusedListingCount.get();
+      waitUntil(() -> store.refusedListingCount.get() > listingCount);
+
+      assertThat(store.expectedDiskIds).isEqualTo(Map.of("blob-1", "original"));
+    }
+  }
+
+  @Test
+  void errorNamesALiveBlobNodeWithAnotherDisk() {
+    var suspension = new Suspension(false, "", 2, Map.of("blob-1", "original"));
+
+    assertThat(suspension.createError(List.of(createBlobNodeWithDisk("empty"))))
+        .hasMessageContaining("[blob-1] with their own disks");
+    assertThat(suspension.createError(List.of(createBlobNodeWithDisk("original"))))
+        .hasMessageNotContaining("blob-1");
+  }
+
+  private static void registerBlobDisk(CatalogClient client, String diskId) {
+    client.submitCommand(new Command.UpdateNodes(List.of(createBlobNodeWithDisk(diskId))));
+  }
+
+  private static NodeInfo createBlobNodeWithDisk(String diskId) {
+    return new NodeInfo(
+        "blob-1",
+        Set.of(Role.BLOB),
+        "",
+        "",
+        1,
+        NodeInfo.State.UP,
+        Map.of(NodeInfo.BLOB_DISK_ID, diskId));
+  }
+
   private static NodeInfo createBlobNode(String nodeId, NodeInfo.State state) {
     return new NodeInfo(nodeId, Set.of(Role.BLOB), "", "", 1, state, Map.of());
   }
@@ -175,6 +219,8 @@ class RolledBackMachineTest {
 
     /** Whether that node answers after all, but later than the majority. */
     volatile boolean hasLateNode;
+
+    volatile Map<String, String> expectedDiskIds = Map.of();
 
     final AtomicInteger refusedListingCount = new AtomicInteger();
 
@@ -211,6 +257,7 @@ class RolledBackMachineTest {
       if (staleObjects.isEmpty()) {
         return listObjects(prefix);
       }
+      expectedDiskIds = expectedDiskIdsByNodeId;
       refusedListingCount.incrementAndGet();
       return CompletableFuture.failedFuture(
           new LogLakeException(ErrorCode.UNAVAILABLE, "Too few current disks answer"));
