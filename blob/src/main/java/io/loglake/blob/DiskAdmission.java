@@ -62,6 +62,10 @@ final class DiskAdmission {
     return catalog.getIncarnationId();
   }
 
+  Optional<DiskCatalog.Position> findCatalogPosition() {
+    return catalog.findPosition();
+  }
+
   /** Returns the id of the disk that the catalog admitted last for this node. */
   Optional<String> findAdmittedDiskId() {
     return catalog.findProperty(diskKey);

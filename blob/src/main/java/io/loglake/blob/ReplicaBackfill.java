@@ -66,6 +66,9 @@ final class ReplicaBackfill implements AutoCloseable {
   /** The incarnation of the catalog to which {@code isVerifiedByCatalog} refers. */
   private @Nullable String checkedIncarnationId;
 
+  /** The position of the catalog before that check. */
+  private Optional<DiskCatalog.Position> checkedPosition = Optional.empty();
+
   /** Whether the disk is recorded, ready and caught up. It may still have to become current. */
   private boolean isBackfilled;
 
@@ -184,8 +187,7 @@ final class ReplicaBackfill implements AutoCloseable {
     if (admission.isCatalogSuspended()) {
       return false;
     }
-    if (!startedWithoutMarkers
-        && !admission.getCatalogIncarnationId().equals(checkedIncarnationId)) {
+    if (!startedWithoutMarkers && isCheckOutdated()) {
       if (!placement.isLargeCluster()) {
         disk.copyMarkers(fetchShares(Integer.MAX_VALUE).values().values());
       }
@@ -199,9 +201,16 @@ final class ReplicaBackfill implements AutoCloseable {
     return disk.getWitness().isCurrent();
   }
 
+  /** A catalog that named no object at the last check may name one after any change. */
+  private boolean isCheckOutdated() {
+    return !admission.getCatalogIncarnationId().equals(checkedIncarnationId)
+        || (!isVerifiedByCatalog && !admission.findCatalogPosition().equals(checkedPosition));
+  }
+
   /** Copies the under-replicated objects, and returns whether no required one is unavailable. */
   private boolean admitDisk() throws IOException, InterruptedException {
     String incarnationId = admission.getCatalogIncarnationId();
+    Optional<DiskCatalog.Position> position = admission.findCatalogPosition();
     boolean isPending = isDiskPending();
     MissingReplicas missing = admission.findMissingReplicas(isPending);
     // A backup can be superseded and deleted during a check, so only a repeated result is reported.
@@ -231,6 +240,7 @@ final class ReplicaBackfill implements AutoCloseable {
     admission.markAdmitted();
     isVerifiedByCatalog = missing.requiredCount() > 0;
     checkedIncarnationId = incarnationId;
+    checkedPosition = position;
     return true;
   }
 

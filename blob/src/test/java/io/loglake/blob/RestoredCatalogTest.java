@@ -48,6 +48,19 @@ class RestoredCatalogTest {
   }
 
   @Test
+  void disksBecomeCurrentAfterTheFirstBackupOfANewCatalog() {
+    cluster.catalog.requiredPaths.clear();
+    cluster.startNodes(3);
+    cluster.waitUntilReady();
+    cluster.stopNodes(2);
+    assertThat(isListingComplete()).isFalse();
+
+    cluster.catalog.requiredPaths.add(PATH);
+
+    waitUntil(this::isListingComplete);
+  }
+
+  @Test
   void disksAreCheckedAgainAfterTheRestoreOfARolledBackCatalog() {
     cluster.catalog.isSuspended = true;
     cluster.startNodes(3);
