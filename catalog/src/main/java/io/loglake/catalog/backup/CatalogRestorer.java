@@ -13,6 +13,7 @@ import io.loglake.catalog.state.SkippedDrops;
 import io.loglake.catalog.state.SnapshotState;
 import io.loglake.catalog.state.Suspension;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
@@ -103,20 +104,34 @@ public final class CatalogRestorer {
                 earlierSequence,
                 state.getSequence()));
     claimStore.writeClaim(claim);
-    // The previous owner acts on a backup only if it found no such claim after writing the backup.
-    Optional<String> finalPath = selectBackup(requestedPath);
-    String replacedStorageId = state.getHeader().storageId();
-    List<String> obsoletePaths =
-        replacedStorageId.equals(storageId) ? List.of() : listBackupsIfEmpty(replacedStorageId);
-    if (requestedPath != null || !finalPath.equals(path)) {
-      image = readImage(finalPath, options);
-      if (requestedPath == null && finalPath.isPresent()) {
-        backups.checkNewestBackup(finalPath.get(), image);
+    Optional<String> finalPath;
+    List<String> obsoletePaths;
+    boolean isSubmitted = false;
+    try {
+      // The previous owner acts on a backup only if it found no such claim after writing it.
+      finalPath = selectBackup(requestedPath);
+      String replacedStorageId = state.getHeader().storageId();
+      obsoletePaths =
+          replacedStorageId.equals(storageId) ? List.of() : listBackupsIfEmpty(replacedStorageId);
+      if (requestedPath != null || !finalPath.equals(path)) {
+        image = readImage(finalPath, options);
+        if (requestedPath == null && finalPath.isPresent()) {
+          backups.checkNewestBackup(finalPath.get(), image);
+        }
       }
+      SkippedDrops.findDroppedUserKeys(state, image)
+          .forEach(
+              key -> notices.add("Omitted a user that was dropped before the restore: " + key));
+      stageImage(image, claim);
+      isSubmitted = true;
+      submitter.accept(new Command.Restore(claim.token(), null, claim));
+    } catch (LogLakeException failure) {
+      // The claim of a restore that cannot take effect would suspend the previous owner in vain.
+      if (!isSubmitted || failure.getErrorCode() == ErrorCode.DUPLICATE_OBJECT) {
+        Futures.await(claimStore.deleteClaim(claim).exceptionally(_ -> null));
+      }
+      throw failure;
     }
-    SkippedDrops.findDroppedUserKeys(state, image)
-        .forEach(key -> notices.add("Omitted a user that was dropped before the restore: " + key));
-    submitImage(image, claim);
     // The replaced catalog had no tables. Its backups would make the next restore ambiguous.
     backups.deleteReplacedBackups(obsoletePaths);
     return finalPath;
@@ -227,7 +242,7 @@ public final class CatalogRestorer {
     }
   }
 
-  private void submitImage(CatalogState.Image image, Claim claim) {
+  private void stageImage(CatalogState.Image image, Claim claim) {
     byte[] encoded = CatalogCodec.encodeWithChecksum(image);
     for (int offset = 0; offset < encoded.length; offset += PART_BYTES) {
       submitter.accept(
@@ -236,6 +251,5 @@ public final class CatalogRestorer {
               offset / PART_BYTES,
               Arrays.copyOfRange(encoded, offset, Math.min(encoded.length, offset + PART_BYTES))));
     }
-    submitter.accept(new Command.Restore(claim.token(), null, claim));
   }
 }

@@ -7,6 +7,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Writes, lists and deletes the {@link Claim}s of one storage id. */
 record ClaimStore(ObjectStore objectStore, String storageId) {
@@ -27,9 +28,13 @@ record ClaimStore(ObjectStore objectStore, String storageId) {
       Futures.await(objectStore.writeObject(path, new byte[] {CatalogCodec.FORMAT_VERSION}));
     } catch (LogLakeException failure) {
       // The write may have stored one replica, and each retry has another path.
-      var _ = objectStore.deleteObject(path);
+      var _ = deleteClaim(claim);
       throw failure;
     }
+  }
+
+  CompletableFuture<Void> deleteClaim(Claim claim) {
+    return objectStore.deleteObject(claim.formatPath(storageId));
   }
 
   /**
@@ -41,7 +46,7 @@ record ClaimStore(ObjectStore objectStore, String storageId) {
         .skip(RETAINED_CLAIM_COUNT)
         .forEach(
             claim -> {
-              var _ = objectStore.deleteObject(claim.formatPath(storageId));
+              var _ = deleteClaim(claim);
             });
   }
 }

@@ -10,6 +10,9 @@ import io.loglake.catalog.RestoreOptions;
 import io.loglake.catalog.TestCluster;
 import io.loglake.catalog.client.CatalogClient;
 import io.loglake.catalog.state.Claim;
+import io.loglake.catalog.state.Command;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +105,49 @@ class SkippedDropsTest {
     assertThat(store.listObjects(prefix).join())
         .isNotEmpty()
         .containsExactlyInAnyOrderElementsOf(claims);
+  }
+
+  @Test
+  void leavesNoClaimIfADropAfterTheClaimRefusesTheRestore() throws IOException {
+    String prefix = Claim.getPrefix(client.getState().getHeader().storageId());
+    emptyCatalog("second");
+    client.synchronizeReplica();
+    ObjectStore store = client.getObjectStore();
+    List<ObjectStore.ObjectInfo> claims = store.listObjects(prefix).join();
+    Consumer<Command> submitter =
+        command -> {
+          skipDrop(DefinitionKind.TABLE, "events");
+          client.submitCommand(command);
+        };
+    var restorer = new CatalogRestorer(client.getState(), store, submitter, new Random(1));
+
+    assertThatThrownBy(() -> restorer.restoreBackup(RestoreOptions.ofBackup(null), () -> {}))
+        .hasMessageEndingWith("[table/events]");
+
+    assertThat(store.listObjects(prefix).join())
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(claims);
+  }
+
+  @Test
+  void keepsTheClaimOfARestoreWhoseOutcomeIsUnknown() throws IOException {
+    String prefix = Claim.getPrefix(client.getState().getHeader().storageId());
+    emptyCatalog("second");
+    client.synchronizeReplica();
+    ObjectStore store = client.getObjectStore();
+    int claimCount = store.listObjects(prefix).join().size();
+    Consumer<Command> submitter =
+        command -> {
+          if (command instanceof Command.Restore) {
+            throw new LogLakeException(ErrorCode.UNAVAILABLE, "No reply");
+          }
+        };
+    var restorer = new CatalogRestorer(client.getState(), store, submitter, new Random(1));
+
+    assertThatThrownBy(() -> restorer.restoreBackup(RestoreOptions.ofBackup(null), () -> {}))
+        .hasMessage("No reply");
+
+    assertThat(store.listObjects(prefix).join()).hasSize(claimCount + 1);
   }
 
   @Test
