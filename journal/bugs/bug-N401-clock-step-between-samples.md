@@ -13,10 +13,12 @@ monotonic clock stops while a machine is suspended, and a late commit time only 
 **Elsewhere.** Commit times are the only use of this clock. `PeerTime` stores the peers' time itself, not an offset. Checkpoints of Kafka records get the same commit times, so the fix covers them.
 `TrimLock` expires by wall clocks. With 5 minutes of skew, a concurrent trim can stop a new table, which names the deleted offsets, as in [LS13](bug-LS13-trim-ignores-new-table.md); that was read, not run.
 
-**Not covered.** A member that starts with a wrong clock has no other time until a peer first answers. Refusing a commit time below the previous one was rejected: one fast clock would then set all later ones.
+**A wrong clock at the start.** A restarted member committed before its first sample, which waited for its client's replica of the node list. With the only member and the query node 40 days slow, retention removed 12 of 16 acknowledged rows.
+The clock now reads the nodes from the member's own state, and samples them before a reading until another host has answered. If none answers, the time is at least that of the latest commit.
+That bound ends with the first answer, because one fast clock would otherwise set all later times. If no other host runs, the error is at most the time since that commit; as in a cluster of one host, no better clock exists.
 
-**Test.** `PeerClocksTest.clusterClockIgnoresABackwardStepBetweenSamplesAndWhileNoPeerAnswers`, `clusterClockIgnoresTheCorrectionOfAFastLocalClock`.
+**Test.** `PeerClocksTest.clusterClockIgnoresABackwardStepBetweenSamplesAndWhileNoPeerAnswers`, `clusterClockIgnoresTheCorrectionOfAFastLocalClock`, `clusterClockSamplesAnotherHostBeforeItsFirstReading`, `clusterClockIsNotBehindTheLastCommitUntilAnotherHostAnswers`.
 
-**Cost.** None.
+**Cost.** Until another host has answered, the first log entry after a change of the nodes can wait up to 4 s for silent ones.
 
 **Retest** (independent model tester, sources). The original case passes. No new case was tried.

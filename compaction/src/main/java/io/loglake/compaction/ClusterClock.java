@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import com.google.common.collect.Comparators;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeInfo;
@@ -17,7 +18,8 @@ import java.util.function.LongSupplier;
 
 /**
  * The median of the local clock and a sample of {@link PeerClocks}. Retention relies on commit
- * times, and a catalog member may share a wrong clock with a Kafka node. Thread-safe.
+ * times, and a catalog member may share a wrong clock with a Kafka node. Until another host has
+ * answered, a reading may block to sample the nodes that have changed. Thread-safe.
  */
 public final class ClusterClock implements InstantSource, AutoCloseable {
   /** A smaller offset may be the latency of the call, and would make this clock jitter. */
@@ -28,10 +30,16 @@ public final class ClusterClock implements InstantSource, AutoCloseable {
   private final RpcClient client;
   private final String localAddress;
   private final Membership membership;
+  private final LongSupplier lastCommitMillis;
   private final ScheduledExecutorService scheduler =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("cluster-clock").factory());
   private volatile Offsets offsets;
+  private volatile boolean hasSampledOtherHost;
+  private volatile List<NodeInfo> sampledNodes = List.of();
+
+  /** Whether the cluster has other hosts, none of which has answered since the start. */
+  private volatile boolean isUnconfirmed;
 
   /** How far the median is ahead of the local wall clock, and of the monotonic clock. */
   private record Offsets(long wallMillis, long monotonicMillis) {}
@@ -41,7 +49,9 @@ public final class ClusterClock implements InstantSource, AutoCloseable {
       LongSupplier monotonicMillis,
       RpcClient client,
       String localAddress,
-      Membership membership) {
+      Membership membership,
+      LongSupplier lastCommitMillis) {
+    this.lastCommitMillis = lastCommitMillis;
     this.localClock = localClock;
     this.monotonicMillis = monotonicMillis;
     offsets = new Offsets(0, localClock.millis() - monotonicMillis.getAsLong());
@@ -50,47 +60,86 @@ public final class ClusterClock implements InstantSource, AutoCloseable {
     this.membership = membership;
   }
 
+  /**
+   * @param membership the member's own state, because a replica may lack the committing node
+   * @param lastCommitMillis the time of the latest commit, or 0
+   */
   public static ClusterClock start(
-      InstantSource localClock, RpcClient client, String localAddress, Membership membership) {
+      InstantSource localClock,
+      RpcClient client,
+      String localAddress,
+      Membership membership,
+      LongSupplier lastCommitMillis) {
     var clock =
         new ClusterClock(
             localClock,
             () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
             client,
             localAddress,
-            membership);
+            membership,
+            lastCommitMillis);
     var _ =
         clock.scheduler.scheduleWithFixedDelay(
             BackgroundThreads.reportFailures(clock::updateOffset), 0, 1, TimeUnit.SECONDS);
     return clock;
   }
 
-  /** Of two middle clocks it takes the later one, which can only delay retention. */
-  void updateOffset() {
+  synchronized void updateOffset() {
     List<NodeInfo> nodes = membership.getNodes();
-    List<Long> samples =
-        new ArrayList<>(PeerClocks.readOffsetsMillis(client, localAddress, nodes, monotonicMillis));
-    if (samples.isEmpty()
-        && nodes.stream().anyMatch(node -> !node.rpcAddress().equals(localAddress))) {
-      offsets = new Offsets(0, offsets.monotonicMillis());
-      return;
+    List<Long> samples = PeerClocks.readOffsetsMillis(client, localAddress, nodes, monotonicMillis);
+    offsets =
+        samples.isEmpty()
+                && nodes.stream().anyMatch(node -> !node.rpcAddress().equals(localAddress))
+            ? new Offsets(0, offsets.monotonicMillis())
+            : computeOffsets(samples);
+    if (!hasSampledOtherHost) {
+      boolean hasOtherHost = !PeerClocks.hasOneHost(localAddress, nodes);
+      isUnconfirmed = hasOtherHost && samples.isEmpty();
+      hasSampledOtherHost = hasOtherHost && !samples.isEmpty();
+      sampledNodes = nodes;
     }
+  }
+
+  /** Of two middle clocks it takes the later one, which can only delay retention. */
+  private Offsets computeOffsets(List<Long> peerSamples) {
+    List<Long> samples = new ArrayList<>(peerSamples);
     long localMillis = localClock.millis() - monotonicMillis.getAsLong();
     samples.add(localMillis);
     Collections.sort(samples);
     long medianMillis = samples.get(samples.size() / 2);
-    offsets =
-        Math.abs(medianMillis - localMillis) < MIN_OFFSET.toMillis()
-            ? new Offsets(0, localMillis)
-            : new Offsets(medianMillis - localMillis, medianMillis);
+    return Math.abs(medianMillis - localMillis) < MIN_OFFSET.toMillis()
+        ? new Offsets(0, localMillis)
+        : new Offsets(medianMillis - localMillis, medianMillis);
+  }
+
+  private boolean needsFirstSample() {
+    if (hasSampledOtherHost) {
+      return false;
+    }
+    List<NodeInfo> nodes = membership.getNodes();
+    return !nodes.equals(sampledNodes) && !PeerClocks.hasOneHost(localAddress, nodes);
+  }
+
+  /** While no other host answers, the latest commit bounds the error of a slow local clock. */
+  @Override
+  public Instant instant() {
+    if (needsFirstSample()) {
+      synchronized (this) {
+        if (needsFirstSample()) {
+          updateOffset();
+        }
+      }
+    }
+    return isUnconfirmed
+        ? Comparators.max(computeTime(), Instant.ofEpochMilli(lastCommitMillis.getAsLong()))
+        : computeTime();
   }
 
   /**
    * Since the last sample, the wall clock may have stepped back, and the monotonic clock may have
    * stopped during a suspension of the machine. The later of the two counts.
    */
-  @Override
-  public Instant instant() {
+  private Instant computeTime() {
     Offsets current = offsets;
     Instant wallTime = localClock.instant().plusMillis(current.wallMillis());
     Instant monotonicTime =

@@ -162,13 +162,55 @@ class PeerClocksTest {
     }
   }
 
+  @Test
+  void clusterClockSamplesAnotherHostBeforeItsFirstReading() {
+    Map<String, Long> millisByAddress = new HashMap<>(Map.of("127.0.0.1:1", 0L));
+    try (ClusterClock clock = createClusterClock(millisByAddress)) {
+      clock.updateOffset();
+
+      millisByAddress.put("127.0.0.2:1", 900_000L);
+
+      assertThat(clock.millis()).isEqualTo(900_000);
+    }
+  }
+
+  @Test
+  void clusterClockIsNotBehindTheLastCommitUntilAnotherHostAnswers() {
+    Map<String, Long> millisByAddress =
+        new HashMap<>(Map.of("127.0.0.1:1", 0L, "127.0.0.2:1", NO_ANSWER));
+    try (ClusterClock clock = createClusterClock(millisByAddress, 900_000)) {
+      assertThat(clock.millis()).isEqualTo(900_000);
+
+      // The last commit came from a fast clock. Later readings do not call the peer.
+      millisByAddress.put("127.0.0.2:1", 500_000L);
+      assertThat(clock.millis()).isEqualTo(900_000);
+      clock.updateOffset();
+      assertThat(clock.millis()).isEqualTo(500_000);
+    }
+  }
+
+  @Test
+  void clusterClockOfOneHostIgnoresTheLastCommit() {
+    try (ClusterClock clock = createClusterClock(Map.of("127.0.0.1:1", 100L), 900_000)) {
+      clock.updateOffset();
+
+      assertThat(clock.millis()).isEqualTo(100);
+    }
+  }
+
   private static ClusterClock createClusterClock(Map<String, Long> millisByAddress) {
+    return createClusterClock(millisByAddress, 0);
+  }
+
+  private static ClusterClock createClusterClock(
+      Map<String, Long> millisByAddress, long lastCommitMillis) {
     return new ClusterClock(
         () -> Instant.ofEpochMilli(millisByAddress.getOrDefault("127.0.0.1:1", 0L)),
         () -> 0,
         createClient(millisByAddress),
         "127.0.0.1:1",
-        () -> createNodes(millisByAddress));
+        () -> createNodes(millisByAddress),
+        () -> lastCommitMillis);
   }
 
   private static long readClusterMillis(Map<String, Long> millisByAddress) {

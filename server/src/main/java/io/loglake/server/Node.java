@@ -7,6 +7,7 @@ import io.loglake.blob.BlobObjectStore;
 import io.loglake.blob.BlobService;
 import io.loglake.catalog.client.CatalogClient;
 import io.loglake.catalog.service.CatalogService;
+import io.loglake.catalog.state.CatalogState;
 import io.loglake.compaction.ClusterClock;
 import io.loglake.compaction.CompactionService;
 import io.loglake.compaction.PeerClocks;
@@ -188,10 +189,19 @@ public final class Node implements AutoCloseable {
     addService(connection);
     if (roles.contains(Role.CATALOG)) {
       new StoreCheck(connection).checkMember(rpcServer, dataDirectory);
+      Supplier<CatalogState> state =
+          () ->
+              catalogMember instanceof CatalogService member
+                  ? member.getStateMachine().getState()
+                  : catalogClient.getState();
       Clock clock =
           addService(
                   ClusterClock.start(
-                      processContext.clock(), rpcClient, rpcServer.getAddress(), catalogClient))
+                      processContext.clock(),
+                      rpcClient,
+                      rpcServer.getAddress(),
+                      () -> state.get().getNodes(),
+                      () -> state.get().getLatestSnapshot().getCommitMillis()))
               .withZone(ZoneOffset.UTC);
       catalogMember =
           addService(

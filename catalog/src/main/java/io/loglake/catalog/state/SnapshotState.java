@@ -105,6 +105,13 @@ public record SnapshotState(
     return heapBytes;
   }
 
+  /**
+   * Returns the wall time of the commit, or 0 for an empty or restored snapshot, which has none.
+   */
+  public long getCommitMillis() {
+    return commit == null ? 0 : commit.committedAtMillis();
+  }
+
   public TableState getTable(long tableId) {
     return Objects.requireNonNull(tables.get(tableId), () -> "tableId=" + tableId);
   }
