@@ -118,7 +118,7 @@ about 250 MB of requests. No disk can skip it, because a copy of a disk has the 
 
 A file without a live replica has two explanations: its three nodes are down, or the live disks are copies from before its commit and its nodes have not started yet.
 The replicas cannot tell them apart, because a disk that is no target of the file has the same ones either way. So an admitted disk now also stores the catalog's
-*position*: incarnation, latest snapshot id and newest backup (`CatalogPositionRecorder`). A file of that position was committed while the disk was in service, so it says nothing about the disk's age,
+*position*: incarnation, latest snapshot id with its commit time, and newest backup (`CatalogPositionRecorder`). A file of that position was committed while the disk was in service, so it says nothing about the disk's age,
 and is treated as it is beside an admitted peer. Every later file must still have a live replica, so a set of copies that lacks a commit is refused as before.
 
 | Option | Why not |
@@ -132,3 +132,6 @@ and is treated as it is beside an admitted peer. Every later file must still hav
 
 **Still refused.** A file that was committed after every live disk last recorded its position, with all its nodes down: those disks have the bytes of copies from that time, so no rule can
 admit them and refuse K3. The same holds for a suspended catalog (N383). Also refused: a position whose snapshot has expired, and the first start after the upgrade, when no disk has one.
+
+**A disk that its position admitted then admits rolled-back peers.** That is intended. The position shows what a running admitted peer shows: not all disks are copies, and every unavailable file is older than a disk in service.
+Admission never kept some copies from taking writes. With the three nodes up, the same copies fetch what they lack and are admitted too. Returning to their originals is then a rollback, of which a file survives two.

@@ -10,9 +10,10 @@ public interface DiskCatalog {
   /**
    * Identifies the required paths at one time. Disks store it.
    *
+   * @param commitMillis the snapshot's commit time, because a rolled-back catalog reuses its id
    * @param backupPath the newest backup file, or empty
    */
-  record Position(String incarnationId, long snapshotId, String backupPath) {}
+  record Position(String incarnationId, long snapshotId, long commitMillis, String backupPath) {}
 
   /** Returns the position of the local replica, or empty if it is not in service. Never blocks. */
   Optional<Position> findPosition();

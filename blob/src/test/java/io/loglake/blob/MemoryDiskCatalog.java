@@ -31,7 +31,9 @@ final class MemoryDiskCatalog implements DiskCatalog {
     if (!snapshots.getLast().equals(requiredPaths)) {
       snapshots.add(Set.copyOf(requiredPaths));
     }
-    return isSuspended ? Optional.empty() : Optional.of(new Position("", snapshots.size() - 1, ""));
+    return isSuspended
+        ? Optional.empty()
+        : Optional.of(new Position("", snapshots.size() - 1, 0, ""));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.loglake.blob.DiskCatalog;
 import io.loglake.catalog.Catalog.Property;
 import io.loglake.catalog.client.CatalogClient;
 import io.loglake.catalog.client.RequiredObjects;
+import io.loglake.catalog.state.SnapshotState;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -17,10 +18,12 @@ record BlobDiskCatalog(CatalogClient catalog) implements DiskCatalog {
     if (!usesBlobNodes() || catalog.isSuspended() || catalog.needsRestore()) {
       return Optional.empty();
     }
+    SnapshotState latest = catalog.getState().getLatestSnapshot();
     return Optional.of(
         new Position(
             catalog.getIncarnationId(),
-            catalog.getState().getLatestSnapshot().snapshotId(),
+            latest.snapshotId(),
+            latest.getCommitMillis(),
             catalog.findBackupPath().orElse("")));
   }
 
@@ -31,7 +34,8 @@ record BlobDiskCatalog(CatalogClient catalog) implements DiskCatalog {
       if (!position.backupPath().isEmpty()) {
         visitor.accept(position.backupPath());
       }
-      RequiredObjects.visitSnapshotPaths(catalog, position.snapshotId(), visitor);
+      RequiredObjects.visitSnapshotPaths(
+          catalog, position.snapshotId(), position.commitMillis(), visitor);
     }
   }
 

@@ -2,10 +2,12 @@ package io.loglake.catalog.client;
 
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.backup.CatalogBackups;
+import io.loglake.catalog.state.SnapshotState;
 import io.loglake.catalog.state.TableState;
 import io.loglake.core.LogLakeException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -50,12 +52,18 @@ public final class RequiredObjects {
 
   /**
    * Visits the objects of the snapshot {@code snapshotId}, except those in unreadable manifests. It
-   * visits none if the snapshot has expired or is unknown, or if the catalog is not in service.
+   * visits none if the snapshot has expired or is unknown, if it was not committed at {@code
+   * commitMillis}, or if the catalog is not in service.
    */
   public static void visitSnapshotPaths(
-      CatalogClient catalog, long snapshotId, Consumer<String> visitor) {
+      CatalogClient catalog, long snapshotId, long commitMillis, Consumer<String> visitor) {
     try (CatalogSnapshot snapshot = catalog.openSnapshot(snapshotId)) {
-      visitReadablePaths(snapshot, visitor);
+      SnapshotState state =
+          Objects.requireNonNullElseGet(
+              catalog.getState().findSnapshot(snapshotId), () -> catalog.fetchSnapshot(snapshotId));
+      if (state.getCommitMillis() == commitMillis) {
+        visitReadablePaths(snapshot, visitor);
+      }
     } catch (LogLakeException exception) {
       LOGGER.debug("Cannot list the objects of a snapshot: snapshotId={}", snapshotId, exception);
     }
