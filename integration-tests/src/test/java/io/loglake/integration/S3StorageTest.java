@@ -226,7 +226,10 @@ class S3StorageTest {
     }
   }
 
-  /** The endpoint is first full, then a mirror, and then a gateway to {@code bucket}. */
+  /**
+   * The endpoint is first full, then a mirror, then a bucket that replicates to {@code bucket}
+   * within each request, and then one whose replication has stopped.
+   */
   private static void assertDefersConfirmationOfAFullStore(String settings, S3ObjectStore bucket)
       throws IOException {
     var writeHandler = new AtomicReference<ToIntFunction<String>>(_ -> 507);
@@ -253,6 +256,12 @@ class S3StorageTest {
           });
       write.run();
       assertThat(Futures.await(bucket.listObjects("deferred"))).hasSize(1);
+
+      writeHandler.set(_ -> 200);
+      assertThatThrownBy(
+              () -> Futures.await(connection.getObjectStore().writeObject("lagging", new byte[1])))
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.UNAVAILABLE)
+          .hasMessageContaining("path=lagging");
     } finally {
       endpoint.stop(0);
     }

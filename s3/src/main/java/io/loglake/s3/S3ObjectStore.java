@@ -82,6 +82,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private volatile Function<String, CompletableFuture<Void>> writeGuard =
       _ -> CompletableFuture.allOf();
 
+  private volatile Function<String, CompletableFuture<Void>> writeVerifier =
+      _ -> CompletableFuture.allOf();
+
   public S3ObjectStore(Settings settings) {
     bucket = settings.get(BUCKET);
     if (settings.get(ACCESS_KEY_ID).isBlank() || settings.get(SECRET_ACCESS_KEY).isBlank()) {
@@ -134,9 +137,17 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     writeGuard = guard;
   }
 
+  /** As {@link #setWriteGuard}, but {@code verifier} is called after the object is stored. */
+  public void setWriteVerifier(Function<String, CompletableFuture<Void>> verifier) {
+    writeVerifier = verifier;
+  }
+
   @Override
   public CompletableFuture<Void> writeObject(String path, byte[] content) {
-    return writeGuard.apply(path).thenCompose(_ -> putObject(path, content));
+    return writeGuard
+        .apply(path)
+        .thenCompose(_ -> putObject(path, content))
+        .thenCompose(_ -> writeVerifier.apply(path));
   }
 
   private CompletableFuture<Void> putObject(String path, byte[] content) {

@@ -39,7 +39,7 @@ final class StoreCheck {
   private static final Logger LOG = LoggerFactory.getLogger(StoreCheck.class);
   private static final RpcMethod DESCRIBE_STORE = new RpcMethod("node.describe_store", false);
   private static final RpcMethod LIST_CLAIMS = new RpcMethod("node.list_claims", false);
-  private static final RpcMethod FIND_PROBE = new RpcMethod("node.find_probe", false);
+  private static final RpcMethod FIND_OBJECT = new RpcMethod("node.find_object", false);
   private static final String PROBE_PREFIX = ObjectStore.CATALOG_PREFIX + "probes/";
   private static final String LAST_STORE_FILE = "object-store.json";
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
@@ -92,11 +92,11 @@ final class StoreCheck {
         DESCRIBE_STORE, _ -> CompletableFuture.completedFuture(Json.encode(location)));
     server.registerHandler(LIST_CLAIMS, _ -> listClaims().thenApply(Json::encode));
     server.registerHandler(
-        FIND_PROBE,
+        FIND_OBJECT,
         request ->
             connection
                 .getObjectStore()
-                .listObjects(PROBE_PREFIX + Json.decode(request, String.class))
+                .listObjects(Json.decode(request, String.class))
                 .thenApply(objects -> Json.encode(!objects.isEmpty())));
     var _ = compareWithMembers();
   }
@@ -202,6 +202,7 @@ final class StoreCheck {
     }
     int equalCount = 0;
     boolean isStoreFull = false;
+    List<String> otherAddresses = new ArrayList<>(addresses);
     List<Reply> differentReplies = new ArrayList<>();
     for (int count = 0; count < addresses.size() && 2 * equalCount <= addresses.size(); count++) {
       Reply reply = Uninterruptibles.takeUninterruptibly(replies);
@@ -209,10 +210,12 @@ final class StoreCheck {
         continue;
       }
       try {
-        if (other.equals(location)
-            || (other.bucket.equals(location.bucket)
-                && hasClaimsOf(reply.address)
-                && isProbeVisibleTo(reply.address))) {
+        if (other.equals(location)) {
+          otherAddresses.remove(reply.address);
+          equalCount++;
+        } else if (other.bucket.equals(location.bucket)
+            && hasClaimsOf(reply.address)
+            && isProbeVisibleTo(reply.address)) {
           equalCount++;
         } else {
           differentReplies.add(reply);
@@ -233,6 +236,14 @@ final class StoreCheck {
                   location,
                   differentReplies.getFirst().address,
                   differentReplies.getFirst().location));
+    }
+    boolean reliesOnProbe = equalCount > addresses.size() - otherAddresses.size();
+    if (reliesOnProbe && connection.getObjectStore() instanceof S3ObjectStore store) {
+      store.setWriteVerifier(
+          path ->
+              path.startsWith(PROBE_PREFIX)
+                  ? CompletableFuture.allOf()
+                  : awaitVisibility(path, otherAddresses));
     }
     if (equalCount > 0) {
       return Comparison.CONFIRMED;
@@ -258,13 +269,39 @@ final class StoreCheck {
    */
   private boolean isProbeVisibleTo(String address) {
     ObjectStore store = connection.getObjectStore();
-    String name = UUID.randomUUID().toString();
-    Futures.await(store.writeObject(PROBE_PREFIX + name, new byte[1]));
+    String path = PROBE_PREFIX + UUID.randomUUID();
+    Futures.await(store.writeObject(path, new byte[1]));
     try {
-      return Futures.await(callMember(address, FIND_PROBE, name, Boolean.class));
+      return Futures.await(callMember(address, FIND_OBJECT, path, Boolean.class));
     } finally {
-      Futures.await(store.deleteObject(PROBE_PREFIX + name).exceptionally(_ -> null));
+      Futures.await(store.deleteObject(path).exceptionally(_ -> null));
     }
+  }
+
+  /**
+   * Succeeds once a member at one of {@code addresses} lists {@code path}. Two buckets that
+   * replicate to each other pass the probe, but their replication can later fall behind.
+   */
+  private CompletableFuture<Void> awaitVisibility(String path, List<String> addresses) {
+    var result = new CompletableFuture<Boolean>();
+    CompletableFuture<?>[] calls =
+        addresses.stream()
+            .map(
+                address ->
+                    callMember(address, FIND_OBJECT, path, Boolean.class)
+                        .thenApply(isListed -> isListed && result.complete(true)))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(calls).whenComplete((_, _) -> result.complete(false));
+    return result.thenAcceptAsync(
+        isListed -> {
+          if (!isListed) {
+            throw new LogLakeException(
+                ErrorCode.UNAVAILABLE,
+                "No catalog member at another s3.endpoint has listed an object that this process wrote: path=%s, %s"
+                    .formatted(path, location));
+          }
+        },
+        Thread::startVirtualThread);
   }
 
   private CompletableFuture<List<String>> listClaims() {
