@@ -14,4 +14,7 @@ That state looked like a rollback of all disks, because nothing on a disk showed
 
 **Test.** `MinorityFaultTest.acceptsWritesAfterAColdStartWithoutThreeOfSevenNodes`. `refusesWritesAfterAColdStartOnCopiesThatAreOlderThanAnUnavailableObject` keeps the guarantee of K3 for a majority.
 
+**Still open.** The four disks stopped before the unavailable file was committed. They then have the bytes of K3's copies, so no rule admits only them. After a reboot of the catalog,
+three down nodes of seven are [N515](bug-N515-power-loss-with-a-down-blob-node.md). The expected failure is in `ColdStartTest`.
+
 **Retest** (independent model tester, availability). With three of seven nodes down, writes resumed after power losses and a restore. Rolled-back, blank and swapped disks took no write.

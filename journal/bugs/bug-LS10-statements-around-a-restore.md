@@ -15,6 +15,7 @@
   - Fix: a catalog that was never restored records those names (`SkippedDrops`). The restore of another catalog's backup omits such a user, and refuses such a table or view.
   - Rejected: refusing the drop if any foreign backup has the name. That fails the first migration script of a second cluster on the bucket, and misses a backup that blank disks hide. Also omitting the table: a test cluster's drop would delete production's files.
   - Test: `SkippedDropsTest`, `SkippedDefinitionTest`, and `CatalogOwnershipTest.restoreOntoNewNodesKeepsAnAcknowledgedDropOfAnAbsentUser`, whose batch now declares the drop as SQL does.
+  - Still open: the `42P01`. `58030` for the names in foreign backups would answer wrongly in the second cluster, whose migration tool asks for its table and expects `42P01`. The expected failure is `RestoreWindowTest.emptiedCatalogWithOnlyNewNodesDoesNotDenyATable`.
   - Cost: one more catalog command for a commit with new names, up to 1,000 names. The first version recorded them only in a catalog without tables, which missed a drop beside a scratch table.
 
 **Retest** (independent model tester, restore and upgrade). Right under writes with paused or killed writers, Kafka down, a reboot, open transactions and on S3. It found N344 and N345, and that a blank blob disk can hide the backup.

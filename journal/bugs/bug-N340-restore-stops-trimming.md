@@ -10,5 +10,6 @@
   `loglake catalog adopt-topics` states that the original is gone. The statement is in the backups, and a clone of that cluster does not inherit it. Test: `CatalogRestoreTest`.
 - **Why it needs the operator:** Restore a copy of the store onto new nodes while the original is stopped. Whether the original will ever start again is in no store,
   catalog or topic, so a recovery and a rehearsal without `--clone` are the same input. A heartbeat in Kafka shows only a running original. Trimming by default would delete records that a stopped one has not saved.
+  The expected failure is `RestoreWindowTest.restoreOntoOnlyNewNodesOwnsItsTopics`.
 
 **Retest** (independent model tester, ingest). After a restore onto new ports, nothing was trimmed until `adopt-topics`, and the trim followed in 6 s.

@@ -13,6 +13,10 @@ mistake on any store: a transaction whose statements `IF EXISTS` or `IF NOT EXIS
 **Option rejected.** Keeping both promises needs a durable record in a store that accepts only deletions. A deleted marker cannot be told from a lost one,
 which [was E11](../design/explicit-restore.md).
 
+**Still open.** The promise that `DROP TABLE` succeeds on a full store. It holds on the blob service, whose reserve takes the backup. Deleting a reserve object first does not help on S3: writers compete for the freed bytes,
+and a store that is past its limit refuses writes after the deletion too. Deleting one of the table's files at once would make the restore refuse, but breaks open snapshots, and an empty table has none.
+The expected failure is `CatalogOwnershipTest.acknowledgesADropOnAFullStore`.
+
 **Test.** `CatalogOwnershipTest.restoreKeepsADropThatWasAcknowledgedOnAFullStore`, and `SkippedDefinitionTest` for transactions.
 
 **Cost.** A script that frees a full store must accept `58030` with "The change is in effect". So must a restore whose claim fits but whose first backup does not.

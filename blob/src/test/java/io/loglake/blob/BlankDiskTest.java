@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ObjectInfo;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,13 +64,28 @@ class BlankDiskTest {
   /** This listing is what tells an emptied catalog from a new one. */
   @Test
   void doesNotReportAStoreWithoutBackups() {
-    assertThat(
-            cluster
-                .store
-                .listObjectsFromQuorum(PREFIX)
-                .handle((objects, failure) -> failure != null || !objects.isEmpty())
-                .join())
+    assertThat(failsOrListsABackup())
         .as("the listing of a blank disk alone fails or has a backup")
         .isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(value = "N382", message = "[the listing of two blank disks")
+  void doesNotReportAStoreWithoutBackupsBesideASecondBlankDisk() throws IOException {
+    MoreFiles.deleteRecursively(cluster.getDirectory(2));
+    cluster.startNode(2);
+    cluster.waitUntilCaughtUp();
+
+    assertThat(failsOrListsABackup())
+        .as("the listing of two blank disks fails or has a backup")
+        .isTrue();
+  }
+
+  private boolean failsOrListsABackup() {
+    return cluster
+        .store
+        .listObjectsFromQuorum(PREFIX)
+        .handle((objects, failure) -> failure != null || !objects.isEmpty())
+        .join();
   }
 }

@@ -28,6 +28,7 @@ import io.loglake.core.storage.ObjectStore.ObjectInfo;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange.Operation;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -317,6 +318,20 @@ class CatalogOwnershipTest {
       assertThat(client.getState().getLatestSnapshot().findTable("dropped"))
           .as("the table whose drop was acknowledged")
           .isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "N395", message = "The change is in effect")
+  void acknowledgesADropOnAFullStore() {
+    try (var cluster = startCluster("first", 1)) {
+      createTable(cluster.startClient("writer"), "dropped");
+      store.isFull = true;
+
+      CatalogClient client = cluster.startClient("client");
+      client.dropTable("dropped");
+
+      assertThat(client.getState().getLatestSnapshot().tables()).isEmpty();
     }
   }
 

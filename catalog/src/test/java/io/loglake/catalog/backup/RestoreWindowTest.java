@@ -4,6 +4,7 @@ import static io.loglake.catalog.TestTables.assertFailsWith;
 import static io.loglake.catalog.TestTables.createTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.ReplayProgress;
@@ -13,6 +14,7 @@ import io.loglake.catalog.TestCluster;
 import io.loglake.catalog.TestTables;
 import io.loglake.catalog.client.CatalogClient;
 import io.loglake.core.ErrorCode;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,11 +70,38 @@ class RestoreWindowTest {
   }
 
   @Test
-  void restoreUndoesNoUserOfAnotherClusterOnTheSameStore() throws IOException {
+  @ExpectedFailure(value = "LS10", message = "[the error for a table that awaits its restore]")
+  void emptiedCatalogWithOnlyNewNodesDoesNotDenyATable() throws IOException {
+    try (CatalogSnapshot snapshot = emptyCatalogAndReplaceNodes().openLatestSnapshot()) {
+      assertThat(catchThrowable(() -> snapshot.getTable("events")))
+          .as("the error for a table that awaits its restore")
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  /** Without this property, the writers trim no external Kafka. */
+  @Test
+  @ExpectedFailure(value = "N340", message = "[the ownership of the topics]")
+  void restoreOntoOnlyNewNodesOwnsItsTopics() throws IOException {
+    CatalogClient other = emptyCatalogAndReplaceNodes();
+
+    other.restoreBackup(null);
+
+    assertThat(other.findPropertyValue(RestoreKeys.ORIGINAL_CLUSTER_KEY))
+        .as("the ownership of the topics")
+        .isPresent();
+  }
+
+  private CatalogClient emptyCatalogAndReplaceNodes() throws IOException {
     client.close();
     cluster.stopAll();
     cluster.wipeDisk(0);
-    CatalogClient other = cluster.startAll().startClient("other");
+    return cluster.startAll().startClient("other");
+  }
+
+  @Test
+  void restoreUndoesNoUserOfAnotherClusterOnTheSameStore() throws IOException {
+    CatalogClient other = emptyCatalogAndReplaceNodes();
     other.changeDefinitions(batch -> batch.setProperty("user/ada", "verifier"));
 
     assertThatThrownBy(() -> other.restoreBackup(null)).hasMessageContaining("user/ada");
