@@ -189,20 +189,7 @@ public final class Node implements AutoCloseable {
     addService(connection);
     if (roles.contains(Role.CATALOG)) {
       new StoreCheck(connection).checkMember(rpcServer, dataDirectory);
-      Supplier<CatalogState> state =
-          () ->
-              catalogMember instanceof CatalogService member
-                  ? member.getStateMachine().getState()
-                  : catalogClient.getState();
-      Clock clock =
-          addService(
-                  ClusterClock.start(
-                      processContext.clock(),
-                      rpcClient,
-                      rpcServer.getAddress(),
-                      () -> state.get().getNodes(),
-                      () -> state.get().getLatestSnapshot().getCommitMillis()))
-              .withZone(ZoneOffset.UTC);
+      Clock clock = startClusterClock(processContext.clock(), connection, rpcServer.getAddress());
       catalogMember =
           addService(
               CatalogService.start(
@@ -361,6 +348,22 @@ public final class Node implements AutoCloseable {
     addService(new PostgresServer(context, authenticator, sql::openSession, memory));
     // Runs first, because the listeners wait for their clients.
     addService(executor::beginShutdown);
+  }
+
+  private Clock startClusterClock(Clock localClock, ClusterConnection connection, String address) {
+    Supplier<CatalogState> state =
+        () ->
+            catalogMember instanceof CatalogService member
+                ? member.getStateMachine().getState()
+                : connection.getCatalog().getState();
+    return addService(
+            ClusterClock.start(
+                localClock,
+                connection.getRpcClient(),
+                address,
+                () -> state.get().getNodes(),
+                () -> state.get().getLatestSnapshot().getCommitMillis()))
+        .withZone(ZoneOffset.UTC);
   }
 
   private NodeInfo createNodeInfo(String rpcAddress, @Nullable BlobDisk blobDisk) {
