@@ -135,3 +135,4 @@ admit them and refuse K3. The same holds for a suspended catalog (N383). Also re
 
 **A disk that its position admitted then admits rolled-back peers.** That is intended. The position shows what a running admitted peer shows: not all disks are copies, and every unavailable file is older than a disk in service.
 Admission never kept some copies from taking writes. With the three nodes up, the same copies fetch what they lack and are admitted too. Returning to their originals is then a rollback, of which a file survives two.
+On separate processes, one current disk and three copies of seven took an `INSERT` while the copies were not ready, and no row was missing once the other three returned.

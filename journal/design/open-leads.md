@@ -21,7 +21,7 @@ These were seen once or only read. None has a test.
 | Kafka | A verification can shorten segments while `segment-sizes.v1` exists, so a restart during it may report false damage. A gap while replication rises from one to three may wait forever. Malformed `quorum-state` on two controllers makes both wait. |
 | Ingest | A deposed leader's end offset could lower `freshness_ms`. |
 | Restore | `system.ingest_partitions.next_offset` goes back during a replay. |
-| Blob | A disk that its recorded position admitted may then admit rolled-back peers. A catalog that `trust_local_state` resumes after a rollback may reuse the snapshot ids of such positions. A process on the wrong bucket stays ready. |
+| Blob | In one run with three of seven disks rolled back, no node became ready, perhaps because those three held the newest backup. A process on the wrong bucket stays ready. |
 | Query | |
 | Kafka | A history of 431,480 records and 26 faults at ee982789 stored one record of a librdkafka producer twice. It was in flight for 12.6 s during a power loss and a clock step, beside an out-of-order sequence error, which fits WA19. The record has no offsets to prove that. |
 | Local cluster | A paused node escapes the version check. After the TLS files move, a partial `cluster start --set` fails on the old paths. |
