@@ -27,7 +27,7 @@ final class ManifestFile {
    * Increment it with every change to the bytes of a structure or column block, or to the row
    * order. Kernels read blocks without bounds checks, so a tier of another version is discarded.
    */
-  private static final int LAYOUT_VERSION = 6;
+  private static final int LAYOUT_VERSION = 7;
 
   private final Path path;
 

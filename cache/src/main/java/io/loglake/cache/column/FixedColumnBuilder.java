@@ -22,6 +22,12 @@ final class FixedColumnBuilder implements AutoCloseable {
   /** With shorter runs, a value for every run would take most of a sparse column. */
   private static final int MIN_MEAN_SPARSE_RUN_LENGTH = 8;
 
+  /**
+   * The width of a code in the choice of a layout. The real width grows with the dictionary, and
+   * indexes rely on every load of a segment giving the same entries.
+   */
+  private static final int NOMINAL_CODE_BITS = Byte.SIZE;
+
   private final InputIntegers input;
   private final RowMapping rows;
   private final int bits;
@@ -66,7 +72,7 @@ final class FixedColumnBuilder implements AutoCloseable {
   }
 
   private Block buildBlock(boolean isCoded, boolean isSparse, long base, long[] codeSample) {
-    boolean isFlat = !isSparse && prefersFlatLayout();
+    boolean isFlat = !isSparse && prefersFlatLayout(isCoded ? NOMINAL_CODE_BITS : bits);
     if (isFlat) {
       entries = new PackedIntegers(bits, rows.getRowCount());
       for (int run = 0, endRun; run < rows.runCount; run = endRun) {
@@ -100,7 +106,7 @@ final class FixedColumnBuilder implements AutoCloseable {
    * Estimates from a sample of the rows whether constant runs would save less than their index
    * costs.
    */
-  private boolean prefersFlatLayout() {
+  private boolean prefersFlatLayout(int nominalBits) {
     int sampleCount = Math.min(SAMPLE_COUNT, rows.runCount);
     long rowCount = rows.getRowCount();
     int constantCount = 0;
@@ -114,7 +120,7 @@ final class FixedColumnBuilder implements AutoCloseable {
       return false;
     }
     // A constant run also saves kernels time, so narrow values count as bytes.
-    long valueBits = Math.max(Byte.SIZE, bits);
+    long valueBits = Math.max(Byte.SIZE, nominalBits);
     return constantCount < sampleCount
         && valueBits * rowCount * constantCount / sampleCount
             <= (valueBits + Integer.SIZE) * rows.runCount;

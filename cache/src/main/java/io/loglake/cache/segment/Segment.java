@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of one shard in a fixed list of files, or a fixed part of one large file, in {@link
  * RowOrder}. Its blocks are loaded on demand and evicted independently; each load gives the same
- * bytes.
+ * runs and entries, although codes may become wider.
  */
 public final class Segment {
 

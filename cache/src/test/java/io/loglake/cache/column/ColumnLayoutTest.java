@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import io.loglake.cache.block.Block;
+import io.loglake.cache.dictionary.DictionaryBudget;
+import io.loglake.cache.dictionary.ValueDictionary;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -73,6 +76,51 @@ class ColumnLayoutTest {
         LongStream.range(0, 9000).mapToObj(row -> row % 30 == 0 ? 4 : row / 3 % 4).toList();
 
     checkNumbers(lengths, values, column -> assertThat(column.getEntryCount()).isEqualTo(900));
+  }
+
+  /** Indexes keep the positions of entries while their column is evicted and loaded again. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 5, 6, 7, 8, 10, 12})
+  void keepsTheEntriesOfCodesWhileTheirDictionaryGrows(int runLength) {
+    var dictionary =
+        new ValueDictionary(DataType.VARCHAR, new DictionaryBudget(1 << 30, 16 << 20, _ -> {}));
+    // Half of the runs are constant.
+    List<String> values =
+        IntStream.range(0, RUN_COUNT * runLength)
+            .mapToObj(row -> "page" + (row < RUN_COUNT * runLength / 2 ? 0 : row % 2))
+            .toList();
+    List<Integer> expected = listFirstEntries(values, runLength, dictionary);
+
+    for (int valueCount : new int[] {1000, 20_000, 70_000}) {
+      List<String> newValues = IntStream.range(0, valueCount).mapToObj(Integer::toString).toList();
+      var _ = listFirstEntries(newValues, 100, dictionary);
+
+      assertThat(listFirstEntries(values, runLength, dictionary))
+          .as("first entries at valueCount=%d", valueCount)
+          .isEqualTo(expected);
+    }
+    dictionary.close();
+  }
+
+  /** Encodes {@code values} as codes, and returns the first entry of each run. */
+  private static List<Integer> listFirstEntries(
+      List<String> values, int runLength, ValueDictionary dictionary) {
+    int[] runLengths = new int[values.size() / runLength];
+    Arrays.fill(runLengths, runLength);
+    Block extents = RowMappingTest.createExtents(IntStream.range(0, values.size()).toArray());
+    Block runBlock = RowMappingTest.createRuns(runLengths);
+    Block block =
+        Objects.requireNonNull(
+            CodeColumnEncoder.tryEncodeParts(
+                List.of(DensePage.of(Vectors.createVector(DataType.VARCHAR, values))),
+                values.size(),
+                new RowMapping(new Runs(runBlock), new RowExtents(extents)),
+                dictionary));
+    FixedColumn column = new FixedColumn(block, DataType.VARCHAR, dictionary, new Runs(runBlock));
+    List<Integer> firstEntries =
+        IntStream.range(0, runLengths.length).mapToObj(column::getFirstEntry).toList();
+    List.of(block, runBlock, extents).forEach(Block::release);
+    return firstEntries;
   }
 
   @Test
