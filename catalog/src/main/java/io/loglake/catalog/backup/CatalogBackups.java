@@ -6,7 +6,6 @@ import io.loglake.catalog.state.Command;
 import io.loglake.catalog.state.Delta;
 import io.loglake.catalog.state.ManifestStore;
 import io.loglake.catalog.state.ObjectPaths;
-import io.loglake.catalog.state.Suspension;
 import io.loglake.catalog.state.TableState;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
@@ -206,12 +205,11 @@ public final class CatalogBackups {
   }
 
   /**
-   * Throws {@code UNAVAILABLE} unless the blob nodes in {@code image}, the content of {@code path},
-   * confirm that no backup is newer. Neither an empty catalog nor the disks of an earlier version
+   * Throws {@code UNAVAILABLE} unless the blob disks in {@code diskIdsByNodeId} confirm that no
+   * backup is newer than {@code path}. Neither an empty catalog nor the disks of an earlier version
    * record which blob nodes exist.
    */
-  void checkNewestBackup(String path, CatalogState.Image image) {
-    Map<String, String> diskIdsByNodeId = Suspension.collectDiskIds(image.nodes());
+  void checkNewestBackup(String path, Map<String, String> diskIdsByNodeId) {
     if (diskIdsByNodeId.isEmpty()) {
       return;
     }

@@ -21,6 +21,7 @@ import io.loglake.core.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -91,7 +92,7 @@ public final class CatalogRestorer {
       Optional<String> newestPath =
           path.or(() -> Optional.ofNullable(state.getHeader().backupPath()));
       if (newestPath.isPresent()) {
-        backups.checkNewestBackup(newestPath.get(), image);
+        backups.checkNewestBackup(newestPath.get(), getExpectedDiskIds(path, image));
       }
     }
     // Statements may have been acknowledged during the wait.
@@ -116,7 +117,7 @@ public final class CatalogRestorer {
       if (requestedPath != null || !finalPath.equals(path)) {
         image = readImage(finalPath, options);
         if (requestedPath == null && finalPath.isPresent()) {
-          backups.checkNewestBackup(finalPath.get(), image);
+          backups.checkNewestBackup(finalPath.get(), getExpectedDiskIds(finalPath, image));
         }
       }
       SkippedDrops.findDroppedUserKeys(state, image)
@@ -149,6 +150,17 @@ public final class CatalogRestorer {
   private List<String> listBackupsIfEmpty(String storageId) {
     List<String> paths = backups.listBackupsOf(storageId);
     return paths.isEmpty() || !backups.hasTables(paths.getLast()) ? paths : List.of();
+  }
+
+  /**
+   * Returns the blob disks that must confirm {@code image}, by node id. The catalog's own state,
+   * which has no {@code path}, also lists disks that registered during its suspension.
+   */
+  private Map<String, String> getExpectedDiskIds(Optional<String> path, CatalogState.Image image) {
+    Suspension suspension = state.getHeader().suspension();
+    return path.isEmpty() && suspension != null && !suspension.getExpectedDiskIds().isEmpty()
+        ? suspension.getExpectedDiskIds()
+        : Suspension.collectDiskIds(image.nodes());
   }
 
   /** Concurrent restores get either the same number, which suspends both, or disjoint id ranges. */

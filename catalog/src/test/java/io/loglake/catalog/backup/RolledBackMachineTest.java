@@ -4,6 +4,7 @@ import static io.loglake.catalog.TestCluster.waitUntil;
 import static io.loglake.catalog.TestTables.assertFailsWith;
 import static io.loglake.catalog.TestTables.createTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.TestCluster;
@@ -164,6 +165,29 @@ class RolledBackMachineTest {
   }
 
   @Test
+  void restoresItsOwnStateOnlyBesideTheBlobDisksFromBeforeTheSuspension(@TempDir Path directory)
+      throws IOException {
+    var store = new RolledBackStore();
+    try (var cluster = new TestCluster(directory, 1, store).startAll()) {
+      CatalogClient client = cluster.startClient("client");
+      registerBlobDisk(client, "original");
+      createTable(client, "events");
+      client.submitCommand(
+          new Command.Suspend(client.getState().getHeader().catalogId(), "later", true, "a test"));
+      registerBlobDisk(client, "empty");
+      CatalogClient tool = cluster.startClient("tool");
+      store.absentDiskId = "original";
+
+      assertThatThrownBy(() -> tool.restoreBackup(null))
+          .hasMessageContaining("A newer backup may exist");
+
+      store.absentDiskId = "empty";
+      tool.restoreBackup(null);
+      assertHasTable(tool, "events");
+    }
+  }
+
+  @Test
   void errorNamesALiveBlobNodeWithAnotherDisk() {
     var suspension = new Suspension(false, "", 2, Map.of("blob-1", "original"));
 
@@ -220,6 +244,9 @@ class RolledBackMachineTest {
     /** Whether that node answers after all, but later than the majority. */
     volatile boolean hasLateNode;
 
+    /** A listing that expects this disk fails. */
+    volatile String absentDiskId = "none";
+
     volatile Map<String, String> expectedDiskIds = Map.of();
 
     final AtomicInteger refusedListingCount = new AtomicInteger();
@@ -254,7 +281,7 @@ class RolledBackMachineTest {
     @Override
     public CompletableFuture<List<ObjectInfo>> listObjectsFromQuorum(
         String prefix, Map<String, String> expectedDiskIdsByNodeId) {
-      if (staleObjects.isEmpty()) {
+      if (staleObjects.isEmpty() && !expectedDiskIdsByNodeId.containsValue(absentDiskId)) {
         return listObjects(prefix);
       }
       expectedDiskIds = expectedDiskIdsByNodeId;
