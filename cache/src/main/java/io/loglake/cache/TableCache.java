@@ -103,7 +103,7 @@ public final class TableCache {
     keyOrdinalBudget = cache.keyOrdinalBudget;
     clusterColumns = new ClusterColumns(readers, clock);
     derivedColumns = new DerivedColumns(codecs::removeColumn);
-    columnUsage = new ColumnUsage(column -> derivedColumns.hasFailed(column) || isWide(column));
+    columnUsage = new ColumnUsage(column -> derivedColumns.isObsolete(column) || isWide(column));
     latest = snapshot;
     erasedVersion = cache.firstRetainedSnapshotId;
   }

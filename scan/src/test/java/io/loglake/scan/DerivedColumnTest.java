@@ -22,6 +22,9 @@ import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.streaming.StreamingPolicy;
 import io.loglake.scan.task.ExpressionDerivation;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -163,6 +166,24 @@ class DerivedColumnTest {
 
     assertThat(expressions.stream().map(this::deriveColumn).filter(columns::contains))
         .hasSizeLessThan(12);
+  }
+
+  @Test
+  void releasesEvictedColumnsThatQueriesHaveScanned() {
+    TableCache cache = table.service.getCache().getTable(table.getSnapshot());
+    List<WeakReference<Column>> references = new ArrayList<>();
+    for (int start = 0; start < 40; start++) {
+      PlanNode plan = countBy(createListTest(start, 4_000), List.of());
+      references.add(new WeakReference<>(deriveColumn(createListTest(start, 4_000))));
+      IntStream.range(0, 4).forEach(_ -> executeAndCompare(plan));
+    }
+
+    table.runMaintenance();
+
+    ManagementFactory.getMemoryMXBean().gc();
+    assertThat(references.stream().filter(reference -> !reference.refersTo(null)).count())
+        .isBetween(1L, 11L);
+    Reference.reachabilityFence(cache);
   }
 
   @Test

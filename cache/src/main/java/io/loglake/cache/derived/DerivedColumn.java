@@ -18,6 +18,9 @@ public final class DerivedColumn {
   final int fieldId;
   private volatile boolean hasFailed;
 
+  /** Whether new queries get another column for the derivation. */
+  volatile boolean isEvicted;
+
   DerivedColumn(Derivation derivation, int fieldId) {
     this.derivation = derivation;
     this.fieldId = fieldId;

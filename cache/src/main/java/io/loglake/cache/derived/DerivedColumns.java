@@ -34,6 +34,8 @@ public final class DerivedColumns {
                       Integer.MAX_VALUE))
           .executor(Runnable::run)
           .expireAfterAccess(IDLE_TIMEOUT)
+          .<Derivation, Column>evictionListener(
+              (_, column, _) -> getState(Objects.requireNonNull(column)).isEvicted = true)
           .build();
 
   /** Weak keys let a running query keep using a column that has expired. */
@@ -56,7 +58,7 @@ public final class DerivedColumns {
   /** Returns the column of {@code derivation}, or null if it has failed on some row. */
   public @Nullable Column findColumn(Derivation derivation) {
     Column column = columnByDerivation.get(derivation, this::createColumn);
-    return hasFailed(column) ? null : column;
+    return getState(column).hasFailed() ? null : column;
   }
 
   /** Returns the state of a result of {@link #findColumn}. */
@@ -64,8 +66,12 @@ public final class DerivedColumns {
     return Objects.requireNonNull(stateByColumn.getIfPresent(column));
   }
 
-  public boolean hasFailed(Column column) {
-    return isDerived(column) && getState(column).hasFailed();
+  /**
+   * Returns whether {@link #findColumn} no longer returns {@code column}. Only running queries may
+   * keep such a column: it retains its derivation, which {@link #MAX_HEAP_BYTES} does not count.
+   */
+  public boolean isObsolete(Column column) {
+    return isDerived(column) && (getState(column).hasFailed() || getState(column).isEvicted);
   }
 
   /** Returns the stored columns from which {@code columns} are read or computed. */
