@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * One execution of a query, from admission until its result is closed. It owns the statement's
  * snapshot. A cancel or a timeout closes it without waiting for the client. Thread-safe.
  */
-final class RunningQuery implements BatchStream {
+final class RunningQuery implements CancelableStream {
   private static final int MAX_RECORDED_TEXT_LENGTH = 2048;
 
   private final SqlService service;
@@ -152,15 +152,31 @@ final class RunningQuery implements BatchStream {
 
   @Override
   public synchronized @Nullable Batch readBatch() {
-    if (failure.isDone()) {
-      openQueries.discardPendingCancel();
-      throw failure.join();
-    }
+    throwIfFailed();
     Batch batch = isClosed ? null : runStep(this::readRows);
     if (batch == null) {
       close();
     }
     return batch;
+  }
+
+  @Override
+  public synchronized void checkCanceled() {
+    throwIfFailed();
+    if (!isClosed) {
+      runStep(
+          () -> {
+            runner.checkCanceled();
+            return null;
+          });
+    }
+  }
+
+  private void throwIfFailed() {
+    if (failure.isDone()) {
+      openQueries.discardPendingCancel();
+      throw failure.join();
+    }
   }
 
   private @Nullable Batch readRows() {

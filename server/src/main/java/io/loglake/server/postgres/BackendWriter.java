@@ -102,7 +102,7 @@ final class BackendWriter {
     }
   }
 
-  private boolean isFull() {
+  boolean isFull() {
     return buffer != null && buffer.readableBytes() >= FLUSH_BYTES;
   }
 

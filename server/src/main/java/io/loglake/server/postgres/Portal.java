@@ -8,6 +8,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.memory.Batches;
+import io.loglake.sql.CancelableStream;
 import io.loglake.sql.SqlSession;
 import io.loglake.sql.parser.PortalCommand;
 import java.time.ZoneId;
@@ -124,7 +125,10 @@ final class Portal implements AutoCloseable {
       } else {
         copyEncoder.writeRow(writer, batch, position++);
       }
-      writer.flushIfFull();
+      if (writer.isFull()) {
+        writer.flushIfFull();
+        checkCanceled();
+      }
       rowCount++;
     }
     if (copyEncoder != null) {
@@ -135,6 +139,12 @@ final class Portal implements AutoCloseable {
             ? "COPY " + rowCount
             : COUNTED_COMMANDS.contains(command) ? command + " " + rowCount : command;
     writer.writeMessage('C', output -> BackendWriter.writeString(output, tag));
+  }
+
+  private void checkCanceled() {
+    if (startQuery().rows() instanceof CancelableStream rows) {
+      rows.checkCanceled();
+    }
   }
 
   /** Executes the statement unless it has started, and throws if it has failed since. */
@@ -165,7 +175,7 @@ final class Portal implements AutoCloseable {
   BatchStream fetchRows(long maxRowCount) {
     isFetchIncomplete = true;
     startQuery();
-    return new BatchStream() {
+    return new CancelableStream() {
       private long remainingCount = maxRowCount;
       private boolean isComplete;
 
@@ -191,6 +201,11 @@ final class Portal implements AutoCloseable {
         }
         close();
         return null;
+      }
+
+      @Override
+      public void checkCanceled() {
+        Portal.this.checkCanceled();
       }
 
       @Override
