@@ -29,6 +29,7 @@ final class InsertedRows {
   private final int[] targetIndexes;
 
   private final int defaultColumnCount;
+  private final int maxTextBytes;
   private final long arrivalMillis;
   private long rowCount;
 
@@ -38,6 +39,7 @@ final class InsertedRows {
     this.table = table;
     targetIndexes = table.schema().columns().stream().mapToInt(targets::indexOf).toArray();
     defaultColumnCount = targetIndexes.length - targets.size();
+    maxTextBytes = RowTextLimit.computeMaxTextBytes(table.schema());
     this.arrivalMillis = arrivalMillis;
     rowCount = earlierRowCount;
   }
@@ -50,9 +52,10 @@ final class InsertedRows {
   /** {@code values} has the target columns. Throws if a row violates NOT NULL. */
   Batch expandRows(Batch values) {
     for (long textBytes : RowTextLimit.measureRows(values)) {
-      if (textBytes > RowTextLimit.MAX_TEXT_BYTES) {
+      if (textBytes > maxTextBytes) {
         throw new LogLakeException(
-            ErrorCode.PROGRAM_LIMIT_EXCEEDED, RowTextLimit.describeViolation(textBytes));
+            ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+            RowTextLimit.describeViolation(textBytes, maxTextBytes));
       }
     }
     List<ColumnVector> vectors = new ArrayList<>();

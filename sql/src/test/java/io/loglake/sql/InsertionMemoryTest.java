@@ -85,6 +85,25 @@ final class InsertionMemoryTest {
         .containsExactly("150000|14400000");
   }
 
+  @Test
+  void insertsRowsAsLargeAsThoseOfRecordsWithOverlappingPaths() {
+    queryRows(
+        "CREATE TABLE copies (body VARCHAR, a VARCHAR PATH '$.body', b VARCHAR PATH '$.body.text')");
+    queryRows("CREATE TABLE plain (body VARCHAR, a VARCHAR, b VARCHAR)");
+    String insertion =
+        "INSERT INTO %s SELECT v, v, v FROM (SELECT repeat('x', 1000000) || repeat('y', %d) AS v) s";
+
+    SqlFixture.assertErrorCode(
+        session, insertion.formatted("copies", 48_577), ErrorCode.PROGRAM_LIMIT_EXCEEDED);
+    SqlFixture.assertErrorCode(
+        session, insertion.formatted("plain", 0), ErrorCode.PROGRAM_LIMIT_EXCEEDED);
+    queryRows("BEGIN");
+    queryRows(insertion.formatted("copies", 48_576));
+
+    assertThat(queryRows("SELECT length(body), length(a), length(b) FROM copies"))
+        .containsExactly("1048576|1048576|1048576");
+  }
+
   private void createWideTable() {
     queryRows(
         IntStream.range(0, COLUMN_COUNT)

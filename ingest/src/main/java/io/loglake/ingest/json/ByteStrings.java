@@ -18,6 +18,10 @@ final class ByteStrings {
     return offsets[size];
   }
 
+  long getRetainedBytes() {
+    return bytes.length + (long) Integer.BYTES * offsets.length;
+  }
+
   /** Appends a value from a padded array. */
   void appendValue(byte[] source, int start, int length) {
     int offset = offsets[size];

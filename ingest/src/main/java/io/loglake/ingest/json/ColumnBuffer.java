@@ -134,6 +134,24 @@ final class ColumnBuffer {
     };
   }
 
+  /** Returns the size of the arrays that grow with the values. */
+  long getRetainedBytes() {
+    return switch (kind) {
+      case VARCHAR -> texts.getRetainedBytes();
+      case MAP -> entries.getRetainedBytes();
+      default -> 0;
+    };
+  }
+
+  /** Frees the arrays that have grown. The buffer must be empty. */
+  void releaseMemory() {
+    if (kind == TypeKind.VARCHAR) {
+      texts.releaseMemory();
+    } else if (kind == TypeKind.MAP) {
+      entries.releaseMemory();
+    }
+  }
+
   private boolean @Nullable [] takeNullFlags(int rowCount) {
     boolean[] nulls = findNull(0, rowCount) == rowCount ? null : Arrays.copyOf(isNull, rowCount);
     Arrays.fill(isNull, 0, rowCount, true);

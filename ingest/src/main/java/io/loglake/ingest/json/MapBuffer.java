@@ -84,6 +84,16 @@ final class MapBuffer {
         size);
   }
 
+  long getRetainedBytes() {
+    return keys.getRetainedBytes() + values.getRetainedBytes();
+  }
+
+  /** The buffer must be empty. */
+  void releaseMemory() {
+    keys.releaseMemory();
+    values.releaseMemory();
+  }
+
   private boolean mayHaveEqualKeys(int firstEntry) {
     if (keys.size() - firstEntry > MAX_PAIRWISE_ENTRIES) {
       return true;

@@ -1,6 +1,7 @@
 package io.loglake.ingest.json;
 
 import io.loglake.core.table.FieldPath;
+import io.loglake.core.type.TypeKind;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +62,9 @@ final class PathTree {
     for (ColumnBuffer column : columns) {
       column.hasPathValue = true;
       end = reader.readValue(column, row, scanner.bytes, start);
+      if (column.kind == TypeKind.VARCHAR || column.kind == TypeKind.MAP) {
+        reader.consumePathBytes(end - start);
+      }
     }
     if (scanner.bytes[start] == '{' && !fields.isEmpty()) {
       return readChildren(scanner, reader, row, start, '}');

@@ -6,6 +6,7 @@ import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
+import io.loglake.format.RowTextLimit;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,11 @@ public final class RecordConverter {
   public static final int MAX_RECORD_BYTES = 1 << 20;
 
   private static final int MAX_BATCH_INPUT_BYTES = 4 << 20;
+  private static final int MAX_BATCH_TEXT_BYTES = 8 << 20;
+
+  /** The limit on the arrays and dictionaries that all columns keep for the next batch. */
+  private static final int MAX_RETAINED_BYTES = 32 << 20;
+
   private static final int MAX_BATCH_VALUES = 1 << 18;
   private static final int BACKOFF_RECORD_COUNT = 256;
   private static final int MAX_LISTED_COLUMNS = 3;
@@ -33,6 +39,11 @@ public final class RecordConverter {
   private final FieldNames fieldNames;
   private final String unmatchedRecordReason;
   private final int rowCapacity;
+  private final int maxInputBytes;
+
+  /** A group does not count path text, so it takes only records that cannot pass the limit. */
+  private final int maxGroupRecordBytes;
+
   private final List<ColumnBuffer> columns;
   private final List<ColumnBuffer> userColumns;
   private final ColumnBuffer[] requiredColumns;
@@ -91,6 +102,9 @@ public final class RecordConverter {
       Map<Column, String> defaultValues) {
     rowCapacity =
         Math.clamp(MAX_BATCH_VALUES / schema.columns().size(), 1, ColumnBuffer.MAX_ROW_CAPACITY);
+    int copyCount = RowTextLimit.computeMaxCopyCount(schema);
+    maxInputBytes = Math.min(MAX_BATCH_INPUT_BYTES, MAX_BATCH_TEXT_BYTES / copyCount);
+    maxGroupRecordBytes = RowTextLimit.MAX_PATH_TEXT_BYTES / copyCount;
     columns =
         schema.columns().stream()
             .map(column -> new ColumnBuffer(column, rowCapacity, epochUnit, roundsDecimals))
@@ -125,7 +139,7 @@ public final class RecordConverter {
   /** Returns whether {@link #takeBatches} must be called before the next record is added. */
   public boolean isFull() {
     return rowCount + group.size() + rejectedRows.size() >= rowCapacity
-        || inputBytes >= MAX_BATCH_INPUT_BYTES;
+        || inputBytes >= maxInputBytes;
   }
 
   /** Adds the record whose value is {@code bytes[start..start + length)}, or null. */
@@ -145,6 +159,7 @@ public final class RecordConverter {
         && defaultValuesByBuffer.isEmpty()
         && bytes != null
         && length > 0
+        && length <= maxGroupRecordBytes
         && bytes[start] == '{'
         && group.hasCapacity(length)) {
       groupPartitions[group.size()] = partition;
@@ -260,6 +275,7 @@ public final class RecordConverter {
       }
       scanner.loadText(bytes, start, length);
       defaultValuesByBuffer.forEach((column, _) -> column.hasPathValue = false);
+      valueReader.remainingPathBytes = RowTextLimit.MAX_PATH_TEXT_BYTES;
       parseRecord(length);
       if (!defaultValuesByBuffer.isEmpty()) {
         defaultValuesByBuffer.forEach(this::readDefaultValue);
@@ -295,6 +311,9 @@ public final class RecordConverter {
             Vectors.createBatch(
                 TableSchema.REJECTED_RECORDS.columns().stream().map(Column::type).toList(),
                 rejectedRows));
+    if (userColumns.stream().mapToLong(ColumnBuffer::getRetainedBytes).sum() > MAX_RETAINED_BYTES) {
+      userColumns.forEach(ColumnBuffer::releaseMemory);
+    }
     rejectedRows.clear();
     rowCount = 0;
     inputBytes = 0;

@@ -69,6 +69,10 @@ final class ShortStringCache {
     }
   }
 
+  long getRetainedBytes() {
+    return (long) Long.BYTES * keys.length + (long) Short.BYTES * slots.length;
+  }
+
   /** Returns the bits below the high bit of the first quote, or all bits if there is no quote. */
   private static long maskThroughQuote(long word) {
     long difference = word ^ ('"' * JsonScanner.LOW_BITS);

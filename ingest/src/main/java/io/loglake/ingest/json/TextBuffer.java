@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TextBuffer {
   private static final int NULL_CODE = -1;
+  private static final int INITIAL_CAPACITY = 16;
 
   /** A dictionary that fills within this many values has too many distinct ones to be useful. */
   private static final int MIN_VALUES_PER_DICTIONARY = 1 << 16;
@@ -18,9 +19,9 @@ final class TextBuffer {
   /** After that, this many values are stored flat before a dictionary is tried again. */
   private static final int FLAT_VALUE_COUNT = 1 << 22;
 
-  private final ByteStrings flatValues = new ByteStrings();
+  private ByteStrings flatValues = new ByteStrings();
   private @Nullable TextDictionary dictionary = new TextDictionary();
-  private int[] codes = new int[16];
+  private int[] codes = new int[INITIAL_CAPACITY];
   private int size;
 
   /** The values of earlier batches since the dictionary was created or discarded. */
@@ -124,6 +125,22 @@ final class TextBuffer {
       earlierValueCount = 0;
     }
     return vector;
+  }
+
+  long getRetainedBytes() {
+    return flatValues.getRetainedBytes()
+        + (long) Integer.BYTES * codes.length
+        + (dictionary == null ? 0 : dictionary.getRetainedBytes());
+  }
+
+  /** Frees the arrays that have grown, and empties the dictionary. The buffer must be empty. */
+  void releaseMemory() {
+    flatValues = new ByteStrings();
+    codes = new int[INITIAL_CAPACITY];
+    if (dictionary != null) {
+      dictionary = new TextDictionary();
+      earlierValueCount = 0;
+    }
   }
 
   private void discardDictionary(TextDictionary fullDictionary) {

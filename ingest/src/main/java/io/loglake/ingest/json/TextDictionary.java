@@ -73,6 +73,14 @@ final class TextDictionary {
     return snapshot;
   }
 
+  long getRetainedBytes() {
+    return values.getRetainedBytes()
+        + shortStrings.getRetainedBytes()
+        + snapshot.getSizeBytes()
+        + (long) Long.BYTES * entries.length
+        + (long) Short.BYTES * slots.length;
+  }
+
   private int getFirstSlot(long hashAndLength) {
     return (int) (hashAndLength >>> Long.numberOfLeadingZeros(slots.length - 1L));
   }

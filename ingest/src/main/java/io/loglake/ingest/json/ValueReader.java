@@ -1,6 +1,7 @@
 package io.loglake.ingest.json;
 
 import io.loglake.core.type.TypeKind;
+import io.loglake.format.RowTextLimit;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -39,12 +40,24 @@ final class ValueReader {
   /** Whether any column's error was set since this was last reset. */
   boolean hasConversionError;
 
+  /** The source text that columns with a PATH may still copy from the current record. */
+  long remainingPathBytes = Long.MAX_VALUE;
+
   /** The value that {@link #scanDigits} scanned last. Negative from 2^63 up. */
   private long digitsValue;
 
   ValueReader(JsonScanner scanner, EpochUnit epochUnit) {
     this.scanner = scanner;
     this.epochUnit = epochUnit;
+  }
+
+  void consumePathBytes(int byteCount) {
+    remainingPathBytes -= byteCount;
+    if (remainingPathBytes < 0) {
+      throw new InvalidRecordException(
+          "Columns with overlapping PATHs would store over %d MiB of text in one row"
+              .formatted(RowTextLimit.MAX_PATH_TEXT_BYTES >> 20));
+    }
   }
 
   /** Returns the position after the value that follows any whitespace at {@code valueStart}. */
