@@ -54,12 +54,9 @@ integration tests of that run took two to three times as long as usual. The firs
 | Cuts | None | 119, 99, 99 | 103, 101, 96 |
 | Cuts | Two busy loops on each core | 173, 143, 136 | 152, 143, 139 |
 
-All 24 histories were correct. There were two causes:
+All 24 histories were correct. The cause was that the test's 16 JVMs competed with five other clusters and five modules' tests, on a contended host.
+`scripts/test` now runs its three cases last, one at a time, with nothing beside them. That adds about four minutes. Faults, seed, rate and all limits are unchanged.
 
-- The test's 16 JVMs competed with five other clusters and five modules' tests. `scripts/test` now runs its three cases last, with nothing beside them.
-- The limit was on the sum of a cluster's start, up to five faults and the final check, so it measured the machine. It also equalled the runner's own limit for one repair, which could therefore never report.
-  Each step now has 85 s. On an idle machine the old limit left any one step at least 88 s, so one slow recovery fails no later than before. The sum is no longer limited.
-
-Faults, seed, rate and the checker's limits are unchanged.
-The new form passed ten of ten runs: five on idle cores (95 to 115 s for all three cases), and five with two busy loops on each core (139 to 178 s). At a load average of 400, with 30% of the
-CPU time stolen by the host, all three clusters needed over 85 s to start, and the test failed.
+A first version also replaced the 3 minutes by 85 s for each step. An independent model tester found that less strict, because a uniform slowdown would pass, so it was withdrawn.
+That version ran the three cases at once, and passed ten of ten runs: five on idle cores (95 to 115 s), and five with two busy loops on each core (139 to 178 s).
+At a load average of 400, with 30% of the CPU time stolen by the host, all three clusters needed over 85 s to start, and it failed.

@@ -5,21 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
- * Runs a short fixed set of faults under load, and checks every answer and the final table. The
- * checker limits recovery times, so {@code scripts/test} runs no other class beside this one.
+ * Runs a short fixed set of faults under load, and checks every answer and the final table. The run
+ * and each recovery have time limits, so {@code scripts/test} runs no other test beside it.
  */
 @Tag("exclusive")
 class FaultRunnerTest {
-  /** Limits the cluster's start, and each fault together with its recovery. */
-  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(85);
-
   @Test
   void keepsEveryRecordThroughCrashesAndRestartOfAllNodes() throws IOException {
     assertNoViolation(
@@ -51,8 +47,7 @@ class FaultRunnerTest {
             Files.createDirectories(Path.of("target", "clusters")), "faults-");
 
     Programs.Outcome outcome =
-        Programs.runLogLakeInSteps(
-            STEP_TIMEOUT,
+        Programs.runLogLake(
             "bench",
             "faults",
             "--seed",

@@ -2,7 +2,6 @@ package io.loglake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Stopwatch;
 import io.loglake.cli.Main;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,17 +61,6 @@ public final class Programs {
     return run(createLogLakeCommand(arguments), "");
   }
 
-  /**
-   * Runs a {@code loglake} command that prints a line for each of its steps. Fails if a step
-   * exceeds {@code stepTimeout}.
-   */
-  public static Outcome runLogLakeInSteps(Duration stepTimeout, String... arguments) {
-    return run(
-        createLogLakeCommand(arguments),
-        "",
-        (process, output) -> waitForSteps(process, output, stepTimeout));
-  }
-
   /** Runs {@code script}, which reads {@code arguments} from {@code sys.argv[1:]}. */
   public static Outcome runPython(String script, String... arguments) {
     return run(Stream.concat(Stream.of("python", "-"), Stream.of(arguments)).toList(), script);
@@ -95,10 +83,6 @@ public final class Programs {
 
   /** Runs {@code command} with {@code input} as its standard input, for at most three minutes. */
   public static Outcome run(List<String> command, String input) {
-    return run(command, input, (process, output) -> process.waitFor(Duration.ofMinutes(3)));
-  }
-
-  private static Outcome run(List<String> command, String input, ExitWaiter waiter) {
     List<String> resolved = new ArrayList<>(command);
     resolved.set(0, findProgram(command.getFirst()));
     try {
@@ -115,7 +99,7 @@ public final class Programs {
           .environment()
           .putAll(Map.of("AWS_EC2_METADATA_DISABLED", "true", "LC_ALL", "C.UTF-8"));
       Process process = builder.start();
-      if (!waiter.waitForExit(process, output)) {
+      if (!process.waitFor(Duration.ofMinutes(3))) {
         process.destroy();
         throw new AssertionError(
             "%s timed out: %s%s"
@@ -130,27 +114,5 @@ public final class Programs {
               .formatted(command.getFirst()),
           exception);
     }
-  }
-
-  /** Returns false if {@code output} has not grown for {@code stepTimeout}. */
-  private static boolean waitForSteps(Process process, Path output, Duration stepTimeout)
-      throws IOException, InterruptedException {
-    Stopwatch stepStopwatch = Stopwatch.createStarted();
-    long previousSize = 0;
-    while (!process.waitFor(Duration.ofMillis(200))) {
-      long size = Files.size(output);
-      if (size > previousSize) {
-        previousSize = size;
-        stepStopwatch.reset().start();
-      } else if (stepStopwatch.elapsed().compareTo(stepTimeout) > 0) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private interface ExitWaiter {
-    /** Returns false on a timeout. */
-    boolean waitForExit(Process process, Path output) throws IOException, InterruptedException;
   }
 }
