@@ -83,7 +83,8 @@ public final class BatchFetcher implements AutoCloseable {
    * {@code byteCounter} receives the size of every fetched record set. Without {@code allowsGaps},
    * a missing offset is a failure. {@code memoryAcquirer} is called before a large response is
    * received, and may block. Unless {@code topicId} is zero, a broker that has another topic named
-   * {@code topicName} refuses each fetch.
+   * {@code topicName} refuses each fetch. If it is zero, each response is fetched twice, with a
+   * check of the last batch in between.
    */
   public BatchFetcher(
       Map<String, Object> clientProperties,
@@ -396,6 +397,11 @@ public final class BatchFetcher implements AutoCloseable {
     int partition = data.partitionIndex();
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
     byteCounter.accept(records.sizeInBytes());
+    // A re-created topic has the same connection and can have the same leader epoch.
+    if (topicId.equals(Uuid.ZERO_UUID)
+        && !cursor.confirmTopic(node, HeaderProbe.listHeaders(records))) {
+      return;
+    }
     ValidatedBatches validated =
         ValidatedBatches.splitRecords(
             records,

@@ -51,6 +51,9 @@ final class Cursor {
   /** Where each broker last passed the check of {@link #fingerprint}. */
   private final Map<Integer, LogVersion> verifiedLogsByNodeId = new HashMap<>();
 
+  /** The checksum of the batch that each broker last served at {@link #offset}, by topic name. */
+  private final Map<Integer, Long> nextChecksumsByNodeId = new HashMap<>();
+
   /** For each log that lacks {@link #lastEpoch}, the offset at which its next epoch starts. */
   private final Map<LogVersion, Long> missingEpochEndOffsets = new HashMap<>();
 
@@ -122,6 +125,23 @@ final class Cursor {
     verifiedLogsByNodeId.put(node.id(), new LogVersion(requestConnectionKey, requestEpoch));
   }
 
+  /**
+   * Returns whether {@code node} also served the first of {@code headers} before its last check of
+   * {@link #fingerprint}. If not, that check is repeated. A deleted topic does not return, so a
+   * batch that precedes a passed check is of the same topic as the fingerprint.
+   */
+  boolean confirmTopic(Node node, List<RecordBatch> headers) {
+    if (fingerprint == null || headers.isEmpty()) {
+      return true;
+    }
+    Long checksum = headers.getFirst().checksum();
+    if (checksum.equals(nextChecksumsByNodeId.put(node.id(), checksum))) {
+      return true;
+    }
+    verifiedLogsByNodeId.remove(node.id());
+    return false;
+  }
+
   void clearVerifiedLogs() {
     verifiedLogsByNodeId.clear();
   }
@@ -180,6 +200,7 @@ final class Cursor {
     recordSuccess();
     confirmation.replacePredecessor(batch.header());
     missingEpochEndOffsets.clear();
+    nextChecksumsByNodeId.clear();
     lastEpoch = batch.header().partitionLeaderEpoch();
     fingerprint = batch.createFingerprint();
     isAtBatchStart = true;

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -154,7 +153,7 @@ class BatchFetcherTest {
       assertThat(reader.fetchPosition(0, offset, 1))
           .isEqualTo(
               new SourcePosition(
-                  Uuid.ZERO_UUID.toString(),
+                  FakeBroker.TOPIC_ID.toString(),
                   offset,
                   expectedEpoch,
                   createPositionAfter(expectedBatch, 0).fingerprint()));
@@ -530,7 +529,7 @@ class BatchFetcherTest {
     return new LogReader(
         Map.of("bootstrap.servers", broker.getAddress()),
         FakeBroker.TOPIC,
-        Uuid.ZERO_UUID.toString(),
+        FakeBroker.TOPIC_ID.toString(),
         TIMEOUT);
   }
 
@@ -550,7 +549,7 @@ class BatchFetcherTest {
     properties.put("metadata.max.age.ms", 1_000);
     var fetcher =
         new BatchFetcher(
-            properties, FakeBroker.TOPIC, Uuid.ZERO_UUID, allowsGaps, _ -> {}, () -> {});
+            properties, FakeBroker.TOPIC, FakeBroker.TOPIC_ID, allowsGaps, _ -> {}, () -> {});
     fetcher.startPartition(0, position);
     return fetcher;
   }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.ControlRecordType;
@@ -230,7 +229,7 @@ class CompactedReplicaTest {
         new BatchFetcher(
             Map.of("bootstrap.servers", brokers.getFirst().getAddress()),
             FakeBroker.TOPIC,
-            Uuid.ZERO_UUID,
+            FakeBroker.TOPIC_ID,
             true,
             _ -> {},
             () -> {});

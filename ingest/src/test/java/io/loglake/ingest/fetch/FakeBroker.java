@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves one topic over Kafka's protocol, from a log and metadata that the test sets. */
 final class FakeBroker implements AutoCloseable {
   static final String TOPIC = "events";
+  static final Uuid TOPIC_ID = new Uuid(1, 1);
   private static final String HOST = "127.0.0.1";
   static final int MAX_RESPONSE_BATCH_COUNT = 3;
 
@@ -187,7 +189,7 @@ final class FakeBroker implements AutoCloseable {
           .setLastStableOffset(endOffset)
           .setRecords(MemoryRecords.readableRecords(bytes.flip()));
     }
-    var topic = new FetchResponseData.FetchableTopicResponse().setTopic(TOPIC);
+    var topic = new FetchResponseData.FetchableTopicResponse().setTopic(TOPIC).setTopicId(TOPIC_ID);
     return new FetchResponseData().setResponses(List.of(topic.setPartitions(List.of(data))));
   }
 }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
@@ -39,7 +38,7 @@ class MarkerVerifierTest {
         new BatchFetcher(
             Map.of("bootstrap.servers", broker.getAddress()),
             FakeBroker.TOPIC,
-            Uuid.ZERO_UUID,
+            FakeBroker.TOPIC_ID,
             false,
             fetchedBytes::add,
             () -> {});

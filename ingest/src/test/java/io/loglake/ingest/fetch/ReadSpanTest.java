@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -87,6 +86,22 @@ class ReadSpanTest {
     }
   }
 
+  /**
+   * An external Kafka crashed before it stored its start offset 2. A log that was rolled back and
+   * has grown again can give the same responses.
+   */
+  @Test
+  @ExpectedFailure(value = "N601", message = "FetchResult.Batches")
+  void continuesAtALogStartThatACrashLowered() throws IOException {
+    startBroker("0:a 1:b 2:c");
+    try (BatchFetcher fetcher = startFetcher()) {
+      fetcher.startPartition(
+          0, new SourcePosition("", 2, -1, SourcePosition.Fingerprint.ofLogStart(2)));
+
+      assertThat(fetchBaseOffsets(fetcher)).containsExactly(2L);
+    }
+  }
+
   /** The first replica's cleaner is ahead, and has removed the newest records of batch 0. */
   @ParameterizedTest
   @ValueSource(ints = {3, 4})
@@ -141,7 +156,7 @@ class ReadSpanTest {
         new BatchFetcher(
             Map.of("bootstrap.servers", brokers.getFirst().getAddress()),
             FakeBroker.TOPIC,
-            Uuid.ZERO_UUID,
+            FakeBroker.TOPIC_ID,
             true,
             _ -> {},
             () -> {});
