@@ -8,8 +8,9 @@ final class CellNormalizer {
   private final CsvNumbers numbers;
   private final CsvDates dates;
 
-  CellNormalizer(InputFile file, ImportOptions options, Consumer<String> warningConsumer) {
-    numbers = new CsvNumbers(file, options.decimalMark(), warningConsumer);
+  CellNormalizer(
+      InputFile file, char separator, ImportOptions options, Consumer<String> warningConsumer) {
+    numbers = new CsvNumbers(file, separator, options.decimalMark(), warningConsumer);
     dates = new CsvDates(file, options.dateOrder());
   }
 

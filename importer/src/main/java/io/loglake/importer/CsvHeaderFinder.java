@@ -1,5 +1,6 @@
 package io.loglake.importer;
 
+import com.google.common.base.CharMatcher;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.FieldPath;
 import io.loglake.core.table.TableSchema;
@@ -157,6 +158,7 @@ final class CsvHeaderFinder {
   /** Returns the first of {@code lines} that is a header. */
   CsvHeader findFirstHeader(List<String> lines) {
     for (int index = 0; index < lines.size(); index++) {
+      requireNoMultilineHeader(index + 1, lines.subList(index, lines.size()));
       CsvHeader header = parseHeader(index + 1, lines.get(index));
       List<String> nextLines = lines.subList(index + 1, lines.size());
       if (header.countKnownColumns() > 1
@@ -177,6 +179,31 @@ final class CsvHeaderFinder {
                     ? "--separator"
                     : "comma, semicolon, tab or | (pass any other as --separator)",
                 COLUMNS_HINT));
+  }
+
+  /**
+   * Fails if {@code lines} start with a header that spans several of them, unless its last line
+   * alone has the same columns.
+   */
+  private void requireNoMultilineHeader(int lineNumber, List<String> lines) {
+    int lineCount = 0;
+    int quoteCount = 0;
+    do {
+      quoteCount += CharMatcher.is('"').countIn(lines.get(lineCount++));
+    } while (quoteCount % 2 == 1 && lineCount < lines.size());
+    if (lineCount == 1) {
+      return;
+    }
+    CsvHeader header = parseHeader(lineNumber, String.join("\n", lines.subList(0, lineCount)));
+    if (header.names().stream().anyMatch(name -> name.contains("\n"))
+        && (header.countKnownColumns() > 1
+            || (header.countKnownColumns() == 1
+                && !isTitle(header, lines.subList(lineCount, lines.size()))))
+        && !header.columns().equals(parseHeader(0, lines.get(lineCount - 1)).columns())) {
+      throw file.createError(
+          header.describeSource()
+              + " has a line break in a name; remove the line break, or remove the header and pass --columns");
+    }
   }
 
   /** Returns null unless {@code cells} are the header of a concatenated file. */

@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.TypeKind;
 import io.loglake.importer.ImportOptions.DecimalMark;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,9 @@ final class CsvNumbers {
   private final @Nullable DecimalMark decimalMark;
   private final Consumer<String> warningConsumer;
 
+  /** Spreadsheets separate cells by semicolons in the locales with a decimal comma. */
+  private final boolean isSemicolonSeparated;
+
   /** Describes each column's first value like 1.250. */
   private final Map<Column, String> ambiguousPointValues = new LinkedHashMap<>();
 
@@ -57,7 +61,12 @@ final class CsvNumbers {
   /** The columns with a value that is a number only if the decimal mark is the point. */
   private final Set<Column> pointColumns = Sets.newIdentityHashSet();
 
-  CsvNumbers(InputFile file, @Nullable DecimalMark decimalMark, Consumer<String> warningConsumer) {
+  CsvNumbers(
+      InputFile file,
+      char separator,
+      @Nullable DecimalMark decimalMark,
+      Consumer<String> warningConsumer) {
+    isSemicolonSeparated = separator == ';';
     this.file = file;
     this.decimalMark = decimalMark;
     this.warningConsumer = warningConsumer;
@@ -104,22 +113,8 @@ final class CsvNumbers {
     return isCommaGrouped ? text.replace(",", "") : text;
   }
 
-  /** Fails if the other values of a column do not support the reading of 1.250 or of 7,250. */
+  /** Fails if the rest of the file does not support the reading of 1.250 or of 7,250. */
   void validateColumns() {
-    boolean hasDecimalComma = decimalMark == DecimalMark.COMMA;
-    ambiguousPointValues.forEach(
-        (column, description) -> {
-          boolean hasCommas =
-              commaColumns.contains(column)
-                  || (hasDecimalComma && ambiguousCommaValues.containsKey(column));
-          if (hasDecimalComma != hasCommas) {
-            throw file.createError(
-                description
-                    + (hasDecimalComma
-                        ? " may have a decimal point, because the column has no decimal comma; omit --decimal-comma or remove the thousands separators"
-                        : " may have a thousands separator, because the column has commas too; if so, pass --decimal-comma"));
-          }
-        });
     ambiguousCommaValues.forEach(
         (column, description) -> {
           if (decimalMark == null
@@ -129,6 +124,30 @@ final class CsvNumbers {
                     + " is ambiguous; pass --decimal-point if the comma separates thousands, else --decimal-comma");
           }
         });
+    ambiguousPointValues.forEach(this::validateAmbiguousPoint);
+  }
+
+  private void validateAmbiguousPoint(Column column, String description) {
+    if (decimalMark == DecimalMark.COMMA) {
+      if (commaColumns.isEmpty() && ambiguousCommaValues.isEmpty()) {
+        throw file.createError(
+            description
+                + " may have a decimal point, because the file has no decimal comma; pass --decimal-point instead of --decimal-comma, or remove the thousands separators");
+      }
+    } else if (commaColumns.contains(column)) {
+      throw file.createError(
+          description
+              + " may have a thousands separator, because the column has commas too; if so, pass --decimal-comma");
+    } else if (!commaColumns.isEmpty() && !pointColumns.contains(column)) {
+      throw file.createError(
+          "%s may have a thousands separator, because column %s has numbers that need --decimal-comma; if so, pass that flag"
+              .formatted(
+                  description, Collections.min(commaColumns.stream().map(Column::name).toList())));
+    } else if (decimalMark == null && isSemicolonSeparated && pointColumns.isEmpty()) {
+      throw file.createError(
+          description
+              + " may have a thousands separator, because semicolons separate the cells; if so, remove the thousands separators, else pass --decimal-point");
+    }
   }
 
   static String findAnyReading(String cell) {

@@ -86,21 +86,30 @@ final class CsvReader {
             .setIgnoreSurroundingSpaces(style.isPadded())
             .get();
     CsvConcatenationChecker concatenationChecker = new CsvConcatenationChecker(file, header, lines);
-    readRows(header, style.isQuoted(), format, concatenationChecker, consumer);
+    boolean mayHaveRowNames =
+        style.isQuoted()
+            && lines.stream()
+                .skip(header.lineNumber())
+                .limit(1)
+                .allMatch(CsvRowNameDetector::mayStartWithRowName);
+    readRows(header, style.isQuoted(), mayHaveRowNames, format, concatenationChecker, consumer);
     concatenationChecker.validateStyles(options);
   }
 
   private void readRows(
       CsvHeader firstHeader,
       boolean isHeaderQuoted,
+      boolean mayHaveRowNames,
       CSVFormat format,
       CsvConcatenationChecker concatenationChecker,
       ObjLongConsumer<byte[]> consumer)
       throws IOException {
     CsvHeader header = firstHeader;
-    CellNormalizer normalizer = new CellNormalizer(file, options, warningConsumer);
+    CellNormalizer normalizer =
+        new CellNormalizer(file, header.separator(), options, warningConsumer);
     EscapeDetector escapeDetector = new EscapeDetector(file, options, header, isHeaderQuoted);
     CsvShiftDetector shiftDetector = new CsvShiftDetector(file, options, encoder);
+    CsvRowNameDetector rowNameDetector = new CsvRowNameDetector(file, encoder);
     Set<String> ignoredNames = new TreeSet<>();
     long emptyRowCount = 0;
     long unnamedValueRowCount = 0;
@@ -132,6 +141,7 @@ final class CsvReader {
             instanceof CsvHeader next) {
           concatenationChecker.addHeader(lineNumber);
           shiftDetector.finishExport();
+          rowNameDetector.finishExport();
           header = next;
           previousCellCount = 0;
         } else {
@@ -142,6 +152,8 @@ final class CsvReader {
           // A program that quotes its header also quotes a value with a separator.
           if (!isHeaderQuoted) {
             shiftDetector.addRow(header, cells, lineNumber);
+          } else if (mayHaveRowNames) {
+            rowNameDetector.addRow(header, cells, lineNumber);
           }
           escapeDetector.addRow(header, cells, lineNumber);
           unnamedValueRowCount += header.hasUnnamedValue(cells) ? 1 : 0;
@@ -157,6 +169,7 @@ final class CsvReader {
       }
     }
     shiftDetector.finishExport();
+    rowNameDetector.finishExport();
     normalizer.validateColumns();
     escapeDetector.requireLiteralBackslashes();
     if (!ignoredNames.isEmpty()) {

@@ -51,7 +51,7 @@ final class TextReader {
     separator = Objects.requireNonNullElse(options.separator(), '\t');
     encoder = new CsvRowEncoder(table, file.findLayout(table), options.nullText());
     headerFinder = new CsvHeaderFinder(file, table.schema(), separator, encoder, warningConsumer);
-    normalizer = new CellNormalizer(file, options, warningConsumer);
+    normalizer = new CellNormalizer(file, separator, options, warningConsumer);
   }
 
   void readRecords(ObjLongConsumer<byte[]> consumer) throws IOException {

@@ -193,6 +193,41 @@ class CellFormatTest {
     assertThatThrownBy(() -> readAmounts(cells)).hasMessageContaining(expectedMessage);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "id;amount/12,00;980/2;1.250 | column id has numbers that need --decimal-comma",
+        "id;amount/1;1.250/2.000.000;980 | column id has numbers that need --decimal-comma",
+        "id\tamount/12,00\t980/2\t1.250 | column id has numbers that need --decimal-comma",
+        "id;amount/1;1.250/2;12.500 | else pass --decimal-point",
+        "id;amount/1;980/2;1.250 | else pass --decimal-point"
+      })
+  void refusesAPointThatMaySeparateThousands(String text, String expectedMessage) {
+    assertThatThrownBy(() -> readColumn("amount", text.replace('/', '\n')))
+        .hasMessageContainingAll("1.250 in column amount", expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "id;amount/12,00;980/2;1.250 | COMMA | [980.0, 1250.0]",
+        "id\tamount/12,00\t980/2\t1.250 | COMMA | [980.0, 1250.0]",
+        "id;amount/1;980/2;1.250 | POINT | [980.0, 1.25]",
+        "id,amount/1,980/2,1.250 | | [980.0, 1.25]",
+        "id\tamount/1\t980/2\t1.250 | | [980.0, 1.25]",
+        "id,amount/1,980.000/2,1.250 | | [980.0, 1.25]",
+        "id;amount/1;0.125/2;1.250 | | [0.125, 1.25]",
+        "id;amount/1.0;980/2;1.250 | | [980.0, 1.25]"
+      })
+  void readsAPointBeforeThreeDigits(String text, DecimalMark mark, String expectedValues)
+      throws IOException {
+    decimalMark = mark;
+
+    assertThat(readColumn("amount", text.replace('/', '\n'))).hasToString(expectedValues);
+  }
+
   @Test
   void namesTheOptionForARejectedDecimalComma() throws IOException {
     assertThat(readAmounts("3,5/1,2,3/4")).containsExactly(4.0);

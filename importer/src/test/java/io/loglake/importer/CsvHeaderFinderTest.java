@@ -62,6 +62,8 @@ class CsvHeaderFinderTest {
       strings = {
         "City,,/,,/city,country,clicks/Lyon,FR,1/Osaka,JP,2",
         "January,/city,country/Lyon,FR/\"city\", \"country\"/\"Osaka\",\"JP\"",
+        "\"a/b\";city;country/x;Lyon;FR/x;Osaka;JP",
+        "\"Visits by/city and day\",/city,country/Lyon,FR/Osaka,JP",
         "City//city;country/Lyon;FR/Osaka;JP",
         "city,country,clicks,note/Lyon,FR,1,x/country,city,clicks,comment/JP,Osaka,2,x",
         "city,country/Lyon,FR/City,Country/Osaka,JP",
@@ -91,6 +93,49 @@ class CsvHeaderFinderTest {
       })
   void refusesAnAmbiguousHeader(String text, String expectedMessage) {
     assertThatThrownBy(() -> readCities(text)).hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"city\",\"country\",\"zip\"/\"1\",\"Lyon\",\"FR\",/\"2\",\"Osaka\",\"JP\",",
+        "\"city\",\"clicks\",\"zip\"/\"5\",\"Lyon\",7,/\"9\",\"Osaka\",x,",
+        "\"zip\",\"city\",\"country\"/\"1\",\"69001\",\"Lyon\",",
+        "\"city\"\t\"country\"\t\"zip\"/\"a\"\t\"Lyon\"\t\"FR\"\t\"\""
+      })
+  void refusesRowsThatMayStartWithARowName(String text) {
+    assertThatThrownBy(() -> readCities(text)).hasMessageContaining("row name");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"\",\"city\",\"country\",\"zip\"/\"1\",\"Lyon\",\"FR\",/\"2\",\"Osaka\",\"JP\",",
+        "\"city\",\"country\",/\"Lyon\",\"FR\",/\"Osaka\",\"JP\",",
+        "\"city\",\"clicks\",\"country\"/\"Lyon\",1,\"FR\",/\"Osaka\",2,\"JP\",",
+        "clicks,city,country/1,Lyon,FR,/2,Osaka,JP,"
+      })
+  void readsRowsWithAnEmptyLastCellThatFitOnlyUnshifted(String text) throws IOException {
+    assertThat(readCities(text)).containsExactly("Lyon FR", "Osaka JP");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "city,country,\"a/b\"/Lyon,FR,x",
+        "Report/\"old/zip\";city;country/x;Lyon;FR",
+        "city,\"a/b/c\",country/Lyon,x,FR"
+      })
+  void namesALineBreakInTheHeader(String text) {
+    assertThatThrownBy(() -> readCities(text)).hasMessageContaining("has a line break in a name");
+  }
+
+  /** The same text is an ordinary file with a separator after each row. */
+  @Test
+  @ExpectedFailure(value = "N680", message = "Expecting code to raise a throwable")
+  void refusesUnquotedRowNames() {
+    assertThatThrownBy(() -> readCities("city,country,zip/1,Lyon,FR,/2,Osaka,JP,"))
+        .hasMessageContaining("row name");
   }
 
   @Test
