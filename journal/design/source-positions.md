@@ -10,7 +10,7 @@ traded duplicates for a silent loss, because two different histories left the sa
 ## Design
 
 **Fingerprint.** A position holds the offset range, CRC and timestamp of its last batch. `BatchFetcher` fetches that batch from each
-replica once for each connection and leader epoch, and at a gap of the only replica. `CommitValidator` compares the start of each range,
+replica once for each connection and leader epoch, at a gap of the only replica, and before each response of a topic without an id ([N610](../bugs/bug-N610-recreated-topic-without-id.md)). `CommitValidator` compares the start of each range,
 which replaces the stripes' epoch comparison. `DROP TABLE` and `kafka_start` store fingerprints with their offsets.
 
 **`RESUME INGEST`** stores nothing in advance (`PositionResolver`). If the fingerprint matches, it clears the stop. Otherwise it searches
@@ -60,7 +60,7 @@ fetches its batch, and commits the fingerprint as an empty range if the epochs a
 - `RESUME INGEST` after a truncation reads two columns of every file in each round, on one query node. On a very large table, state the offset.
 - Availability: `RESUME INGEST` needs the leader of each stopped partition, and may need an offset. A rollback of the only bundled node is
   noticed by a writer, not at the node's start; a running writer whose leader epoch went back is `stalled` for about 10 s first. A producer
-  that sets old timestamps can need a second `RESUME INGEST`. A position at the log start stops if a crash lowers that start.
+  that sets old timestamps can need a second `RESUME INGEST`. A position at the log start stops if a crash of an external Kafka lowers that start ([N601](../bugs/bug-N601-crash-lowers-start-offset.md)).
 
 ## Searching for the marker (N138)
 

@@ -3,6 +3,7 @@ package io.loglake.kafka;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.kafka.log.CheckpointRepair;
 import io.loglake.kafka.log.LogWitness;
 import io.loglake.kafka.patch.LogLoaderPatch;
 import io.loglake.kafka.patch.MarkerRetainingBroker;
@@ -60,6 +61,7 @@ final class KafkaInstance implements AutoCloseable {
   KafkaInstance(
       KafkaConfig configuration,
       LogWitness witness,
+      CheckpointRepair checkpoints,
       ValidatingReplicaManager.LogValidator logValidator) {
     LogLoaderPatch.install();
     var storage =
@@ -94,7 +96,8 @@ final class KafkaInstance implements AutoCloseable {
             super.raftManager_$eq(manager);
           }
         };
-    broker = new MarkerRetainingBroker(sharedServer, witness, peerFilter, logValidator);
+    broker =
+        new MarkerRetainingBroker(sharedServer, witness, checkpoints, peerFilter, logValidator);
     controller =
         isController
             ? new ControllerServer(sharedServer, KafkaRaftServer.configSchema(), storage._2())

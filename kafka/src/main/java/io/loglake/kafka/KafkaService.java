@@ -477,6 +477,7 @@ public final class KafkaService implements AutoCloseable {
             new KafkaInstance(
                 configuration,
                 witness,
+                checkpoints,
                 partition -> repair.repairAllSegments(partition, listPeers()) || acceptsDataLoss),
             registry,
             new StrayReplicas(

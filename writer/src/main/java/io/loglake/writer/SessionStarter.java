@@ -143,10 +143,17 @@ final class SessionStarter {
       task.endSession();
       return;
     }
+    boolean hasOnlyLowerStart =
+        maxOffset == offset
+            && task.position.fingerprint() instanceof SourcePosition.Fingerprint fingerprint
+            && fingerprint.isLogStart();
     stopAtPosition(
         task,
-        "Kafka truncated the log to offset %d or lower; the committed offset is %d. The lost records below it are saved: do not produce them again. Any later ones are not saved"
-            .formatted(maxOffset, offset),
+        hasOnlyLowerStart
+            ? "Kafka lowered the start of the log from the committed offset %d to %d. If a crash only undid a deletion of records, run RESUME INGEST PARTITION %d OFFSET %d. If the log was rolled back, the records below that offset may be new ones"
+                .formatted(offset, logStart, task.share.partition(), offset)
+            : "Kafka truncated the log to offset %d or lower; the committed offset is %d. The lost records below it are saved: do not produce them again. Any later ones are not saved"
+                .formatted(maxOffset, offset),
         List.of());
   }
 

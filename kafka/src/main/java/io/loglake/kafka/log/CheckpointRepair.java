@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Protects Kafka from its checkpoints, which are text files without a checksum. A start offset that
- * is too high deletes records from all replicas once its node leads, and one that is too low only
- * delays a trim. This node therefore keeps a second file of them, and takes the lower value.
+ * is too high deletes records from all replicas once its node leads, and one that is too low loses
+ * none. This node therefore keeps a second file of them, and takes the lower value.
  */
 public final class CheckpointRepair {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointRepair.class);
@@ -36,6 +36,25 @@ public final class CheckpointRepair {
 
   /** {@code logs} must be all logs of a broker that has started. */
   public synchronized void recordCopies(Collection<UnifiedLog> logs) throws IOException {
+    recordStartOffsetCopy(logs);
+    leaderEpochs.recordEpochs(logs);
+  }
+
+  /**
+   * Writes both files of the start offsets, which Kafka does only once a minute. Readers take a
+   * start offset that a crash has lowered for a rollback. {@code manager} must have loaded all
+   * logs.
+   */
+  public synchronized void recordStartOffsets(LogManager manager) throws IOException {
+    Collection<UnifiedLog> logs = manager.allLogs();
+    // A failed broker lists no logs.
+    if (!logs.isEmpty()) {
+      recordStartOffsetCopy(logs);
+      manager.checkpointLogStartOffsets();
+    }
+  }
+
+  private void recordStartOffsetCopy(Collection<UnifiedLog> logs) throws IOException {
     Map<TopicPartition, Long> offsets = new HashMap<>();
     logs.forEach(log -> offsets.put(log.topicPartition(), log.logStartOffset()));
     offsets.values().removeIf(offset -> offset == 0);
@@ -43,7 +62,6 @@ public final class CheckpointRepair {
       openCheckpoint(START_OFFSETS_COPY).write(offsets);
       recordedOffsets = offsets;
     }
-    leaderEpochs.recordEpochs(logs);
   }
 
   /** Kafka must not be running. */

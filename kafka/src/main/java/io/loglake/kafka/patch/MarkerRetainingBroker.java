@@ -1,6 +1,8 @@
 package io.loglake.kafka.patch;
 
+import io.loglake.kafka.log.CheckpointRepair;
 import io.loglake.kafka.log.LogWitness;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import kafka.coordinator.transaction.TransactionCoordinator;
@@ -9,11 +11,14 @@ import kafka.server.ReplicaManager;
 import kafka.server.SharedServer;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.metadata.KRaftMetadataCache;
 import org.apache.kafka.server.common.NodeToControllerChannelManager;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A broker that keeps a transaction's commit or abort marker until the partition has a leader.
@@ -21,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  * transaction decides whether those records count.
  */
 public final class MarkerRetainingBroker extends BrokerServer {
+  private static final Logger LOG = LoggerFactory.getLogger(MarkerRetainingBroker.class);
+
   private final LogWitness witness;
+  private final CheckpointRepair checkpoints;
   private final RaftPeerFilter peerFilter;
   private final ValidatingReplicaManager.LogValidator logValidator;
   private volatile @Nullable ValidatingReplicaManager validatingManager;
@@ -30,10 +38,12 @@ public final class MarkerRetainingBroker extends BrokerServer {
   public MarkerRetainingBroker(
       SharedServer sharedServer,
       LogWitness witness,
+      CheckpointRepair checkpoints,
       RaftPeerFilter peerFilter,
       ValidatingReplicaManager.LogValidator logValidator) {
     super(sharedServer);
     this.witness = witness;
+    this.checkpoints = checkpoints;
     this.peerFilter = peerFilter;
     this.logValidator = logValidator;
   }
@@ -57,6 +67,17 @@ public final class MarkerRetainingBroker extends BrokerServer {
   /** Kafka reports a log that it could not load as a failure of the directory, asynchronously. */
   boolean canOpenLogs() {
     return !hasFailed && !hasOfflineLogDirectory();
+  }
+
+  /** Makes the start offsets durable. A failure does not undo the deletion that raised them. */
+  void recordStartOffsets() {
+    try {
+      if (canOpenLogs()) {
+        checkpoints.recordStartOffsets(logManager());
+      }
+    } catch (IOException | KafkaStorageException exception) {
+      LOG.warn("Cannot store the start offsets", exception);
+    }
   }
 
   public boolean hasOfflineLogDirectory() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.StampedLock;
 import kafka.cluster.Partition;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -47,10 +49,12 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import scala.Function1;
 import scala.Option;
 import scala.Tuple2;
 import scala.collection.Seq;
 import scala.jdk.javaapi.CollectionConverters;
+import scala.runtime.BoxedUnit;
 
 /**
  * Checks the batch headers that a leader passes or returns in a fetch. Kafka trusts them, and takes
@@ -168,6 +172,32 @@ public final class ValidatingReplicaManager extends ReplicaManager {
       results.put(name, RetriedBatches.createRefusal(Errors.NOT_ENOUGH_REPLICAS, -1));
     }
     return CollectionConverters.asScala(results);
+  }
+
+  void recordStartOffsets() {
+    broker.recordStartOffsets();
+  }
+
+  /** Answers only after the new start offsets are durable. Kafka also waits for the followers'. */
+  @Override
+  public void deleteRecords(
+      long timeoutMillis,
+      scala.collection.Map<TopicPartition, Object> offsets,
+      Function1<scala.collection.Map<TopicPartition, DeleteRecordsPartitionResult>, BoxedUnit>
+          callback,
+      boolean allowsInternalTopics) {
+    var response =
+        new CompletableFuture<scala.collection.Map<TopicPartition, DeleteRecordsPartitionResult>>();
+    super.deleteRecords(
+        timeoutMillis,
+        offsets,
+        results -> {
+          response.complete(results);
+          return BoxedUnit.UNIT;
+        },
+        allowsInternalTopics);
+    recordStartOffsets();
+    var _ = response.thenAccept(callback::apply);
   }
 
   void recordRefusedRequest() {

@@ -6,7 +6,6 @@ import java.time.Duration;
 import kafka.server.OffsetTruncationState;
 import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaFetcherThread;
-import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.metrics.Metrics;
@@ -16,16 +15,20 @@ import org.apache.kafka.server.quota.ReplicationQuotaManager;
 import org.apache.kafka.storage.internals.log.LogAppendInfo;
 import scala.Option;
 
-/** Records a follower's log ends in the {@link LogWitness} before its next fetch reports them. */
+/**
+ * Records a follower's log ends in the {@link LogWitness}, and its start offsets on disk, before
+ * its next fetch reports them.
+ */
 final class WitnessFetcherManager extends ReplicaFetcherManager {
   private static final Duration BLOCKED_RETRY_DELAY = Duration.ofMillis(100);
 
+  private final ValidatingReplicaManager replicas;
   private final ReplicationQuotaManager quota;
   private final LogWitness witness;
   private final RaftPeerFilter peerFilter;
 
   WitnessFetcherManager(
-      ReplicaManager replicas,
+      ValidatingReplicaManager replicas,
       Metrics metrics,
       Time time,
       ReplicationQuotaManager quota,
@@ -39,6 +42,7 @@ final class WitnessFetcherManager extends ReplicaFetcherManager {
         quota,
         () -> replicas.metadataCache().metadataVersion(),
         replicas.brokerEpochSupplier());
+    this.replicas = replicas;
     this.quota = quota;
     this.witness = witness;
     this.peerFilter = peerFilter;
@@ -48,7 +52,6 @@ final class WitnessFetcherManager extends ReplicaFetcherManager {
   @Override
   public ReplicaFetcherThread createFetcherThread(int fetcherId, BrokerEndPoint source) {
     ReplicaFetcherThread original = super.createFetcherThread(fetcherId, source);
-    ReplicaManager replicas = replicaManager();
     return new ReplicaFetcherThread(
         original.getName(),
         original.leader(),
@@ -57,12 +60,18 @@ final class WitnessFetcherManager extends ReplicaFetcherManager {
         replicas,
         quota,
         original.logIdent()) {
+      private boolean hasNewStartOffset;
+
       @Override
       public void doWork() {
         if (peerFilter.isBlocked(source.id())) {
           Uninterruptibles.sleepUninterruptibly(BLOCKED_RETRY_DELAY);
         } else {
           super.doWork();
+          if (hasNewStartOffset) {
+            hasNewStartOffset = false;
+            replicas.recordStartOffsets();
+          }
         }
       }
 
@@ -72,7 +81,9 @@ final class WitnessFetcherManager extends ReplicaFetcherManager {
           long fetchOffset,
           int leaderEpoch,
           FetchResponseData.PartitionData data) {
+        long startOffset = logStartOffset(partition);
         var result = super.processPartitionData(partition, fetchOffset, leaderEpoch, data);
+        hasNewStartOffset |= logStartOffset(partition) != startOffset;
         witness.recordLogEnd(replicas.localLogOrException(partition));
         return result;
       }

@@ -1,0 +1,9 @@
+# N682: the manual omitted the ACL of `SET (kafka_partitions)`
+
+**Found by** an independent model tester (clients), as a lead.
+
+**How it showed.** A user with the documented ACLs could not add partitions in an external Kafka.
+
+**Cause.** `CreatePartitions` needs Alter on the topic.
+
+**Fix.** `docs/operations/kafka.md` lists it. No code changed, so there is no test.
