@@ -1,6 +1,6 @@
 # N410: a table on a compacted topic saves aborted records that only one replica has
 
-**State.** Fixed where another replica shows the removal; otherwise open.
+**State.** Open.
 
 **Found by.** An independent model tester.
 
@@ -12,21 +12,10 @@ accepted as not yet compacted. The producer's next commit marker then confirms t
 **Failed attempt.** A transactional batch was made invisible if another replica's response passed over it. That stopped partitions without any fault
 ([N544](bug-N544-superseded-batch-taken-for-aborted.md)) and omitted committed records after one flipped bit ([N543](bug-N543-raised-base-offset-hid-batches.md)), so it was reverted.
 
-**Fix.** `RemovedBatches` omits a transactional batch that log compaction has provably removed from another replica. It was then aborted or superseded, and either may be omitted. Proof is one response, with valid checksums, that has
+**Second failed attempt.** A transactional batch was omitted only if another replica's response proved, against any one corrupt header, that log compaction had removed it. The premise was that a removed batch is aborted or superseded.
+But the stale replica's cleaner takes the aborted records for committed, and removes the committed ones with their keys. The table then had no row for those keys ([N740](bug-N740-stale-replica-hid-committed-batches.md)), so this was reverted too.
 
-- the batch without its records, or
-- an earlier batch, two later ones, and none with the batch's producer, epoch and sequence number.
-
-No single corrupt base offset forges the second: a raised batch would be the only later one, and a lowered one keeps its sequence number and follows the earlier batch. That excludes N543.
-The batch has a state of its own, from which `OpenTransactions` takes no outcome, which excludes N544. If a gap follows a batch before its marker is known, the followers are asked even if the leader's response has no gap, so a stale leader is covered too.
-
-**Test.** `CompactedReplicaTest.hidesATransactionalBatchThatAnotherReplicaHasRemoved`, `hidesATransactionalBatchThatOnlyTheLeaderHas`, `keepsATransactionalBatchBeforeAGapThatNoReplicaHasRemoved`, and `OpenTransactionsTest.takesNoOutcomeFromABatchThatAnotherReplicaHasRemoved`.
-The test batches now have distinct sequence numbers, as real ones do.
-
-**Cost.** With `kafka_allow_compacted`, transactional batches shortly before a gap are fetched from a second replica.
-
-**Open.** The records still become rows if no other replica is readable, or if none returns such a response: the removed batches begin its log, a segment ends beside them, or fewer than two batches follow.
-Fewer conditions would turn one flipped bit into a silent loss.
+**Test.** `CompactedReplicaTest.hidesATransactionalBatchThatAnotherReplicaHasRemoved` and `hidesATransactionalBatchThatOnlyTheLeaderHas` are expected to fail. Its `keeps...` tests cover the losses of both attempts.
 
 **No reader of one replica can tell.** That replica has batch X, a gap, and then batch T and a commit marker of the same producer.
 

@@ -10,4 +10,4 @@
 
 **Test.** `CompactedReplicaTest.keepsATransactionalBatchBelowABaseOffsetThatAnotherReplicaHasRaised`.
 
-**Cost.** N410 was open again until its second fix.
+**Cost.** N410 is open again.

@@ -10,6 +10,6 @@
 
 **Test.** `CompactedReplicaTest.keepsACommittedBatchThatAnotherReplicaHasRemoved`.
 
-**Cost.** N410 was open again until its second fix. It needs a replica that was down for longer than `delete.retention.ms`.
+**Cost.** N410 is open again. It needs a replica that was down for longer than `delete.retention.ms`.
 
 **Retest** (independent model tester, sources). The revert is complete, and the cases of N543 and N544 pass.

@@ -4,6 +4,6 @@
 
 **How it showed.** A user with the documented ACLs could not add partitions in an external Kafka.
 
-**Cause.** `CreatePartitions` needs Alter on the topic.
+**Cause.** Kafka authorizes `CreatePartitions` by Alter on the topic.
 
 **Fix.** `docs/operations/kafka.md` lists it. No code changed, so there is no test.

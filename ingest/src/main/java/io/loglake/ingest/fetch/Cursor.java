@@ -21,7 +21,6 @@ final class Cursor {
 
   final TopicPartition partition;
   final HeaderConfirmation confirmation = new HeaderConfirmation();
-  final RemovedBatches removedBatches = new RemovedBatches();
   long offset;
 
   int lastEpoch;
@@ -183,7 +182,6 @@ final class Cursor {
   /** Resets the state of the failures and probes at {@link #offset}. */
   void recordSuccess() {
     confirmation.clearResponses();
-    removedBatches.clearResponses();
     completedProbes.clear();
     missingOffsetEpoch = -1;
     hasReportedSuccess = true;

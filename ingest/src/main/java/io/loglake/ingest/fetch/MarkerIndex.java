@@ -23,9 +23,6 @@ final class MarkerIndex {
   private long startOffset;
   private long endOffset;
 
-  /** The last offset in the range that may follow a marker that log compaction removed, or -1. */
-  private long lastGapOffset = -1;
-
   private record TransactionStart(long offset, short producerEpoch) {}
 
   /** The producer's next transaction starts at {@code endOffset}. */
@@ -58,7 +55,6 @@ final class MarkerIndex {
     startsByProducerId.clear();
     missingMarkers.clear();
     endOffset = startOffset;
-    lastGapOffset = -1;
   }
 
   /** {@code batches} were fetched from an offset in the range, or from its end. */
@@ -68,7 +64,6 @@ final class MarkerIndex {
       if (header.nextOffset() > endOffset) {
         if (TransactionMarkers.mayFollowRemovedMarker(header, endOffset)) {
           startsByProducerId.clear();
-          lastGapOffset = header.baseOffset();
         }
         endOffset = header.nextOffset();
         if (TransactionMarkers.isPartOfTransaction(header)) {
@@ -80,10 +75,6 @@ final class MarkerIndex {
         }
       }
     }
-  }
-
-  boolean hasGapAfter(long offset) {
-    return lastGapOffset > offset;
   }
 
   /** Returns null unless the range has the marker of the record at {@code recordOffset}. */

@@ -88,17 +88,6 @@ final class MarkerVerifier {
     }
   }
 
-  /** Returns whether one of {@code batches} may have the outcome of a later transaction. */
-  boolean mayLackMarker(Cursor cursor, List<FetchResult.SourceBatch> batches) {
-    MarkerIndex markers = getMarkers(cursor);
-    return batches.stream()
-        .anyMatch(
-            batch ->
-                batch.isVisible()
-                    && TransactionMarkers.isPartOfTransaction(batch.header())
-                    && markers.hasGapAfter(batch.header().lastOffset()));
-  }
-
   void clearMarkers(int partition) {
     markersByPartition.remove(partition);
   }

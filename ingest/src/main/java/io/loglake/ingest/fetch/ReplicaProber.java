@@ -70,9 +70,6 @@ final class ReplicaProber {
         failures.handleDivergence(cursor, node, unread.baseOffset());
         return;
       }
-      if (allowsGaps) {
-        cursor.removedBatches.recordResponse(node.id(), headers);
-      }
       if (!cursor.isAtBatchStart
           && !headers.isEmpty()
           && headers.getFirst().nextOffset() == cursor.offset) {
@@ -128,12 +125,7 @@ final class ReplicaProber {
     int leaderEpoch = replicas.getLeaderEpoch(cursor);
     boolean hasUnexpectedHeader =
         UnexpectedHeaders.hasUnexpectedHeader(cursor, batches, leaderEpoch, endOffset);
-    if ((hasUnexpectedHeader || (allowsGaps && markers.mayLackMarker(cursor, batches)))
-        && replicas.hasSeveralReplicas(cursor)) {
-      if (allowsGaps) {
-        cursor.removedBatches.recordResponse(
-            node.id(), batches.stream().map(FetchResult.SourceBatch::header).toList());
-      }
+    if (hasUnexpectedHeader && replicas.hasSeveralReplicas(cursor)) {
       if (batches.getFirst().header().baseOffset() > cursor.offset
           && cursor.offset > Math.max(0, data.logStartOffset())
           && cursor.startProbe(node, HeaderProbe.Predecessor.createFirstProbe(cursor.offset))) {
@@ -152,7 +144,7 @@ final class ReplicaProber {
         }
         return List.of();
       }
-      hasUnexpectedHeader &= !cursor.confirmation.hasSeveralResponses();
+      hasUnexpectedHeader = !cursor.confirmation.hasSeveralResponses();
     }
     if (hasUnexpectedHeader) {
       RecordBatch first = batches.getFirst().header();
@@ -164,7 +156,7 @@ final class ReplicaProber {
           UnexpectedHeaders.confirmByProbes(
               cursor, node, batches, leaderEpoch, endOffset, allowsGaps);
     }
-    return cursor.removedBatches.omitRemovedBatches(fetched).subList(0, batches.size());
+    return batches;
   }
 
   private static void acceptLastBatch(Cursor cursor, Node node, HeaderProbe.LastBatch probe) {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that were built from a log after log compaction had removed parts of it. */
 class CompactedReplicaTest {
@@ -46,6 +47,7 @@ class CompactedReplicaTest {
     "0:a 8:T 9:commit, 0:a 1:X 8:T 9:commit",
     "0:a 8:T 9:commit, 0:a 1:V 2:W 3:X 4:Y 5:Z 8:T 9:commit"
   })
+  @ExpectedFailure(value = "N410", message = "visible offsets")
   void hidesATransactionalBatchThatAnotherReplicaHasRemoved(String leaderLog, String followerLog)
       throws IOException {
     startBroker(parseTransactions(leaderLog));
@@ -85,6 +87,7 @@ class CompactedReplicaTest {
 
   /** The leader's first response has no gap, so no follower is asked. */
   @Test
+  @ExpectedFailure(value = "N410", message = "visible offsets")
   void hidesATransactionalBatchThatOnlyTheLeaderHas() throws IOException {
     startBroker(parseTransactions("0:a 1:V 2:W 3:X 8:T 9:commit"));
     startBroker(parseTransactions("0:a 8:T 9:commit"));
@@ -120,6 +123,25 @@ class CompactedReplicaTest {
     startBroker(parseTransactions("0:a 1:b 2:X 8:T 9:commit"));
 
     assertThat(fetchVisibleOffsets(new SourcePosition("", 0, -1))).containsExactly(0L, 1L, 2L, 8L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void keepsACommittedBatchThatAStaleReplicaHasRemoved(int staleBrokerId) throws IOException {
+    startBrokersWithStaleReplica(staleBrokerId);
+
+    assertThat(fetchVisibleOffsets(createPositionAfter("0:a", 0))).contains(1L, 8L);
+  }
+
+  /** The leader confirms the follower's batches 0 and 3, so batch C between them is skipped. */
+  @Test
+  @ExpectedFailure(value = "N683", message = "visible offsets")
+  void keepsACommittedBatchThatAStaleFollowerLacksWithinAResponse() throws IOException {
+    startBrokersWithStaleReplica(1);
+
+    assertThat(fetchVisibleOffsets(new SourcePosition("", 0, -1)))
+        .as("visible offsets")
+        .contains(0L, 1L, 8L);
   }
 
   /** The leader passes over batch X, whose base offset is corrupt. */
@@ -161,6 +183,17 @@ class CompactedReplicaTest {
       } else {
         assertThat(result).isInstanceOf(FetchResult.Batches.class);
       }
+    }
+  }
+
+  /** The stale replica missed the abort of X, so its cleaner removed batch C as superseded. */
+  private void startBrokersWithStaleReplica(int staleBrokerId) throws IOException {
+    for (int brokerId = 0; brokerId < 3; brokerId++) {
+      startBroker(
+          parseTransactions(
+              brokerId == staleBrokerId
+                  ? "0:a 3:commit 4:X 8:T 9:commit"
+                  : "0:a 1:C 3:commit 8:T 9:commit"));
     }
   }
 
