@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -219,15 +220,59 @@ public final class PlanBuilder {
     definitions.forEach((column, definition) -> columns.put(column, input.translate(definition)));
     // Inlining repeats an expression, which is wrong if it is volatile and exponential if it is
     // nested.
-    if (columns.values().stream()
-        .noneMatch(
-            column ->
-                Expressions.countNodes(column, MAX_INLINED_NODE_COUNT) > MAX_INLINED_NODE_COUNT
-                    || ScalarExpressions.isVolatile(column))) {
-      return new Fragment(input.node(), columns);
+    if (columns.values().stream().anyMatch(ScalarExpressions::isVolatile)) {
+      return createFragment(
+          createProject(input.node(), List.copyOf(columns.values())),
+          List.copyOf(columns.keySet()));
     }
-    return createFragment(
-        createProject(input.node(), List.copyOf(columns.values())), List.copyOf(columns.keySet()));
+    return columns.values().stream().allMatch(PlanBuilder::canInline)
+        ? new Fragment(input.node(), columns)
+        : projectOperands(input.node(), columns);
+  }
+
+  private static boolean canInline(Expression expression) {
+    return Expressions.countNodes(expression, MAX_INLINED_NODE_COUNT) <= MAX_INLINED_NODE_COUNT;
+  }
+
+  /**
+   * Projects {@code columns}, but leaves the calls that can fail to their readers, whose conditions
+   * may exclude the failing rows. A column with too many such calls to inline is projected whole.
+   */
+  private static Fragment projectOperands(
+      PlanNode input, Map<ColumnReference, Expression> columns) {
+    Map<Expression, ColumnReference> outputs = new LinkedHashMap<>();
+    UnaryOperator<Expression> addOutput =
+        operand ->
+            outputs.computeIfAbsent(
+                operand, _ -> new ColumnReference(outputs.size(), operand.type()));
+    Map<ColumnReference, Expression> results = new LinkedHashMap<>();
+    columns.forEach(
+        (column, definition) ->
+            results.put(
+                column,
+                EvaluationErrors.canFail(definition)
+                        && canInline(
+                            replaceTotalOperands(
+                                definition, operand -> new ColumnReference(0, operand.type())))
+                    ? replaceTotalOperands(definition, addOutput)
+                    : addOutput.apply(definition)));
+    return new Fragment(createProject(input, List.copyOf(outputs.keySet())), results);
+  }
+
+  /** Replaces the largest parts of {@code expression} that read a column and cannot fail. */
+  private static Expression replaceTotalOperands(
+      Expression expression, UnaryOperator<Expression> replacement) {
+    if (expression instanceof Expression.Call call && EvaluationErrors.canFail(call)) {
+      return new Expression.Call(
+          call.function(),
+          call.arguments().stream()
+              .map(argument -> replaceTotalOperands(argument, replacement))
+              .toList(),
+          call.type());
+    }
+    return Expressions.findColumns(expression).isEmpty()
+        ? expression
+        : replacement.apply(expression);
   }
 
   private Fragment buildAggregate(Relation.Aggregate aggregate, BitSet neededIds) {
