@@ -12,7 +12,13 @@
 
 **Cost.** A peer encodes its history even for a read that is then refused.
 
-**Open.** Over 8 MiB of history from peers is still refused while other queries hold the memory; `system.recent_queries` is not. A fix needs a paged protocol, and was not tried. Expected failure: `ClusterSessionsTest.listsAFullHistoryOfLongStatementsWhileOthersHoldTheMemory`.
+**Under overload**, over 8 MiB of history from peers was still refused, because a reply was reserved as JSON and decoded. It now consists of compressed pages of 64 queries.
+The reader reserves the compressed reply and one decoded page. Cost: the compression, and a new version of the message.
+Test: `ClusterSessionsTest.listsAFullHistoryOfLongStatementsWhileOthersHoldTheMemory`, now with random texts.
+
+**Open.** A history that compresses to over 16 MiB is still refused while other queries hold the memory; `system.recent_queries` is not. Not built: fetching pages on demand would let
+a slow cursor silently miss the queries that a peer evicts meanwhile, and spilling whole replies would leave them unreserved during the write.
+Expected failure: `ClusterSessionsTest.listsAnIncompressibleHistoryWhileOthersHoldTheMemory`.
 
 **Retest** (independent model tester, query execution). Sixty concurrent readers of system.queries on three query nodes succeeded, and joins and a
 window over a VALUES list of several batches matched PostgreSQL 15.

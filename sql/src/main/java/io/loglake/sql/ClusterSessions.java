@@ -12,24 +12,25 @@ import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
 import io.loglake.sql.QueryRegistry.QuerySummary;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the queries and signals the sessions of all query nodes. Thread-safe. */
 final class ClusterSessions {
-  private static final RpcMethod LIST_QUERIES = new RpcMethod("sql.list_queries", true).withRelay();
+  private static final RpcMethod LIST_QUERIES =
+      new RpcMethod("sql.list_queries.v2", true).withRelay();
   private static final RpcMethod SIGNAL_BACKEND =
       new RpcMethod("sql.signal_backend", false).withRelay();
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
-  /** A reply as JSON and decoded. */
-  private static final long HEAP_BYTES_PER_REPLY_BYTE = 2;
+  /** A page as JSON and decoded. */
+  private static final long HEAP_BYTES_PER_JSON_BYTE = 2;
 
   private final Membership membership;
   private final QueryRegistry queries;
@@ -61,7 +62,9 @@ final class ClusterSessions {
         LIST_QUERIES,
         request ->
             CompletableFuture.supplyAsync(
-                () -> Json.encode(queries.listQueries(Json.decode(request, Integer.class))),
+                () ->
+                    QueryPages.encodeQueries(
+                        queries.listQueries(Json.decode(request, Integer.class))),
                 encoder));
     server.registerHandler(
         SIGNAL_BACKEND,
@@ -79,7 +82,7 @@ final class ClusterSessions {
    * Returns the running queries and up to {@code maxFinishedCount} finished ones of each node that
    * answers. Other nodes share one history size, so the result does not grow with the cluster.
    */
-  List<QuerySummary> listQueries(int maxFinishedCount, LongConsumer memoryReserver) {
+  Stream<QuerySummary> listQueries(int maxFinishedCount, LongConsumer memoryReserver) {
     List<NodeInfo> peers = listPeers();
     int peerFinishedCount =
         Math.min(maxFinishedCount, Math.ceilDiv(historySize, Math.max(1, peers.size())));
@@ -89,19 +92,24 @@ final class ClusterSessions {
             .map(
                 reply ->
                     reply
-                        .exceptionally(_ -> Json.encode(List.of()))
+                        .exceptionally(_ -> QueryPages.encodeQueries(List.of()))
                         .thenApply(
-                            json -> {
-                              memoryReserver.accept(HEAP_BYTES_PER_REPLY_BYTE * json.length);
-                              return json;
+                            bytes -> {
+                              memoryReserver.accept(bytes.length);
+                              return bytes;
                             }))
             .toList();
     // No reservation may follow the end of the statement.
     Futures.await(CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new)));
-    List<QuerySummary> summaries = new ArrayList<>(queries.listQueries(maxFinishedCount));
-    replies.forEach(
-        reply -> summaries.addAll(List.of(Json.decode(reply.join(), QuerySummary[].class))));
-    return summaries;
+    List<QueryPages.Page> pages =
+        replies.stream().flatMap(reply -> QueryPages.splitPages(reply.join()).stream()).toList();
+    memoryReserver.accept(
+        HEAP_BYTES_PER_JSON_BYTE
+            * pages.stream().mapToLong(QueryPages.Page::jsonBytes).max().orElse(0));
+    // The iterator of a flatMap buffers a whole inner stream, which must therefore be one page.
+    return Stream.concat(
+        queries.listQueries(maxFinishedCount).stream(),
+        pages.stream().flatMap(QueryPages.Page::decodeQueries));
   }
 
   /** Returns whether the session exists; throws if a node that may have it does not answer. */

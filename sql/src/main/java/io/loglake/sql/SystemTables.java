@@ -200,7 +200,8 @@ final class SystemTables {
             + "started_at timestamptz, cache_hits int8, cache_misses int8, error_code text, error_message text, node_id text, pid int4",
         Dependency.NONE,
         environment ->
-            sessions.listQueries(maxFinishedCount, environment::reserveMemory).stream()
+            sessions
+                .listQueries(maxFinishedCount, environment::reserveMemory)
                 .map(query -> describeQuery(query, environment.getUser())));
   }
 
