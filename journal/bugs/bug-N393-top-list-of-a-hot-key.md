@@ -4,9 +4,11 @@
 
 **How it showed.** With `query.max_memory=48MiB` and 700,000 items of one user, the ascending list answers and the descending one then fails with `53200`. Both answer with 437,500 items, and the descending one did as the first query.
 
-**Cause.** Partly traced. A task's hash aggregation of partial sums is refused when the query holds 47.9 MiB on its node, in a pass that does not divide its input further.
-What holds the rest was not measured. The earlier guess was the coordinator's bounds.
+**Cause.** A trace of the reservations showed 27 MB of rows from task replies on the coordinator, which cannot spill. A stage accepted 2 MiB of encoded replies
+under any limit, and these regular rows grow up to 16 times when decoded. N221's fix had kept that minimum. Earlier guesses, both wrong, were the coordinator's bounds and the aggregation that was refused.
 
-**Fix.** None yet.
+**Fix.** The replies of any stage get at most a 64th of the query's limit, which is a quarter of it when decoded. Larger outputs stay on the workers, where they can spill.
 
-**Test.** `HotKeyTopListTest`, expected to fail.
+**Test.** `HotKeyTopListTest`, and `QueryLifecycleTest.boundsInlineRepliesBehindCombinersByTheMemoryLimit` for the budget.
+
+**Cost.** Under a limit below 128 MiB, or 1 GiB behind combiners, more outputs are fetched by a separate call.

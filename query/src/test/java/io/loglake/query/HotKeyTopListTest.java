@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.loglake.core.table.Column;
 import io.loglake.core.vector.Vectors;
 import io.loglake.query.layout.LayoutReader;
-import io.loglake.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +20,6 @@ class HotKeyTopListTest {
   /** The peak depends on the layout and on the order of the tasks. */
   @Test
   @Timeout(600)
-  @ExpectedFailure(value = "N393", message = "than query.max_memory allows", isRace = true)
   void ranksTheItemsOfAHotKeyWithinASmallMemoryLimit(@TempDir Path directory)
       throws InterruptedException {
     try (TestCluster cluster = new TestCluster()) {

@@ -59,7 +59,9 @@ final class TaskSender {
   private static final int INLINE_BYTES_PER_STAGE = 2 << 20;
   private static final int MIN_INLINE_BYTES = 48 << 10;
   private static final double INLINE_LIMIT_SHARE = 0.3;
-  private static final int LIMIT_BYTES_PER_INLINE_BYTE = 32;
+
+  /** Rows grow up to 16 times when decoded, so those of a stage take a quarter of the limit. */
+  private static final int LIMIT_BYTES_PER_INLINE_BYTE = 64;
 
   private final Coordinator.Services services;
   private final QueryAccount account;
@@ -290,7 +292,7 @@ final class TaskSender {
                 node,
                 partitions.get(units.getFirst()),
                 List.of(),
-                INLINE_BYTES_PER_STAGE / stageTaskCount);
+                capInlineBudget(INLINE_BYTES_PER_STAGE) / stageTaskCount);
           }
         });
   }
@@ -393,7 +395,7 @@ final class TaskSender {
   /** Lowers {@code budgetBytes} under a small memory limit, because rows grow when decoded. */
   private int capInlineBudget(int budgetBytes) {
     long maxBytes = account.getMemoryOwner().getLimitBytes() / LIMIT_BYTES_PER_INLINE_BYTE;
-    return (int) Math.min(budgetBytes, Math.max(INLINE_BYTES_PER_STAGE, maxBytes));
+    return (int) Math.min(budgetBytes, maxBytes);
   }
 
   /** Rows in replies stay in memory until the query ends, whereas held outputs can spill. */
