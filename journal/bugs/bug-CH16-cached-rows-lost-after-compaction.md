@@ -22,9 +22,10 @@ A view now omits only the compactions whose inputs it cannot use.
 
 **Streamed scans** read the files and not the cache, and so failed too. A node now notes for a minute which files such a scan could not reach, and does not
 stream a scan that has one whose rows are cached. A scan without output starts again on the cache at once; any other in the query's next attempt.
-A query has three attempts, so it can still fail once if each finds new unreachable files in other shards. `UnreachableFilesTest` has both cases; neither was run on a real cluster.
-Expected failure: `answersAStreamedScanFromTheCacheWhileThreeShardsHaveUnreachableFiles`. Not built: avoiding streaming for all cached shards after one failure would load
-their cold columns for a minute, and would still cost one attempt for each node. A whole fix needs a flag in the tasks of the last attempt.
+Three attempts could each find new unreachable files in other shards, so the tasks of the last one carry a flag, and stream no scan that has cached rows.
+That attempt may load cold columns, also if lost workers ended the first two. The task messages have a new version. `UnreachableFilesTest` has the three cases, and
+`QueryLifecycleTest.marksOnlyTheTasksOfTheLastAttempt` the flag; none was run on a real cluster.
+Not built: avoiding streaming for all cached shards after one failure would load their cold columns for a minute, and would still cost one attempt for each node.
 
 **Not changed.** The rows of the set in the fourth cause are still loaded again from the outputs.
 

@@ -5,6 +5,7 @@ import static io.loglake.query.DistributedQueryTest.createCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.DoubleAccumulator;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,42 @@ class QueryLifecycleTest {
       assertMatchesReference(cluster, "SELECT count(url) FROM events");
 
       assertThat(isClosed).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void marksOnlyTheTasksOfTheLastAttempt(int failedAttemptCount) throws InterruptedException {
+    try (TestCluster cluster = createCluster(directory, 2, Map.of())) {
+      BatchStream rows =
+          cluster
+              .openSession()
+              .prepareStatement("SELECT count(url) FROM events", List.of())
+              .execute(List.of())
+              .rows();
+      // Each attempt opens the snapshot on the thread that reads the rows.
+      Thread coordinator = Thread.currentThread();
+      AtomicInteger attemptCount = new AtomicInteger();
+      cluster.snapshotObserver =
+          _ -> {
+            if (coordinator.equals(Thread.currentThread())
+                && attemptCount.incrementAndGet() <= failedAttemptCount) {
+              throw new LogLakeException(ErrorCode.UNAVAILABLE, "Injected failure");
+            }
+          };
+      Set<Boolean> lastAttemptFlags = ConcurrentHashMap.newKeySet();
+      cluster.requestObserver =
+          (method, request) -> {
+            if (method.equals(Protocol.RUN_TASK)) {
+              lastAttemptFlags.add(
+                  Protocol.readValue(ByteBuffer.wrap(request), Protocol.TaskRequest.class)
+                      .isLastAttempt());
+            }
+          };
+
+      assertThat(rows.readAll()).isNotEmpty();
+
+      assertThat(lastAttemptFlags).containsExactly(failedAttemptCount == 2);
     }
   }
 
@@ -251,7 +289,7 @@ class QueryLifecycleTest {
 
       assertMatchesReference(cluster, "SELECT count(*) FROM events");
 
-      assertThat(inlineByteLimits).isNotEmpty().allMatch(bytes -> bytes <= 2 << 20);
+      assertThat(inlineByteLimits).isNotEmpty().allMatch(bytes -> bytes <= (48 << 20) / 64);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.reflect.Reflection;
 import io.loglake.cache.shard.ShardCache;
 import io.loglake.cache.shard.ShardMaintenance;
 import io.loglake.core.table.BucketRange;
@@ -13,15 +14,16 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.vector.Batch;
+import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.memory.SimpleQueryContext;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.Plans.Measure;
 import io.loglake.scan.streaming.StreamingPolicy;
-import io.loglake.testing.ExpectedFailure;
 import io.loglake.workload.EventBatchBuilder;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventSchema;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -30,7 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -224,7 +226,6 @@ class UnreachableFilesTest {
 
   /** A query has three attempts, and the first task that fails cancels the others. */
   @Test
-  @ExpectedFailure(value = "CH16", message = "No replica")
   void answersAStreamedScanFromTheCacheWhileThreeShardsHaveUnreachableFiles() {
     int shardBucketCount = Buckets.BUCKET_COUNT / 3;
     List<Shard> shards =
@@ -248,8 +249,8 @@ class UnreachableFilesTest {
             plans.scan(List.of(plans.compare("page", "<>", "absent"))),
             List.of(),
             List.of(Measure.of("count")));
-    Function<StreamingPolicy, List<List<List<Object>>>> attempt =
-        policy ->
+    BiFunction<StreamingPolicy, Boolean, List<List<List<Object>>>> attempt =
+        (policy, isLastAttempt) ->
             shards.stream()
                 .map(
                     shard ->
@@ -257,18 +258,33 @@ class UnreachableFilesTest {
                             plan,
                             table.getSnapshot(),
                             List.of(shard),
-                            new SimpleQueryContext(),
+                            createContext(isLastAttempt),
                             policy))
                 .toList();
-    List<List<List<Object>>> expected = attempt.apply(StreamingPolicy.NEVER);
+    List<List<List<Object>>> expected = attempt.apply(StreamingPolicy.NEVER, false);
     outputs.forEach(file -> table.store.unreachablePaths.add(file.path()));
-    assertThat(attempt.apply(StreamingPolicy.NEVER)).isEqualTo(expected);
+    assertThat(attempt.apply(StreamingPolicy.NEVER, false)).isEqualTo(expected);
 
     for (int index = 0; index < 2; index++) {
-      var _ = catchThrowable(() -> attempt.apply(StreamingPolicy.ALWAYS));
+      var _ = catchThrowable(() -> attempt.apply(StreamingPolicy.ALWAYS, false));
     }
 
-    assertThat(attempt.apply(StreamingPolicy.ALWAYS)).isEqualTo(expected);
+    assertThat(attempt.apply(StreamingPolicy.ALWAYS, true)).isEqualTo(expected);
+  }
+
+  private static QueryContext createContext(boolean isLastAttempt) {
+    QueryContext context = new SimpleQueryContext();
+    return Reflection.newProxy(
+        QueryContext.class,
+        (_, method, arguments) -> {
+          try {
+            return method.getName().equals("isLastAttempt")
+                ? isLastAttempt
+                : method.invoke(context, arguments);
+          } catch (InvocationTargetException failure) {
+            throw failure.getCause();
+          }
+        });
   }
 
   private DataFile compactFiles(List<DataFile> inputs, int level) {

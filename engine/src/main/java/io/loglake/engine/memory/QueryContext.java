@@ -45,6 +45,11 @@ public interface QueryContext {
     return false;
   }
 
+  /** Returns whether the earlier attempts of the query have failed, and none follows this one. */
+  default boolean isLastAttempt() {
+    return false;
+  }
+
   /** Notes CPU time that the calling thread has spent on an index that other queries also read. */
   default void recordIndexBuild(long cpuNanos) {}
 

@@ -244,6 +244,11 @@ final class MultiPassStream implements BatchStream {
     }
 
     @Override
+    public boolean isLastAttempt() {
+      return context.isLastAttempt();
+    }
+
+    @Override
     public long getOperatorMemoryShare() {
       return context.getOperatorMemoryShare();
     }

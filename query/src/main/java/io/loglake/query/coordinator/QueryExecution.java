@@ -146,8 +146,7 @@ final class QueryExecution implements PlanExecutor.Execution {
         }
       } catch (LogLakeException failure) {
         attempt.close();
-        if (failure.getErrorCode() != ErrorCode.UNAVAILABLE
-            || attemptAccounts.size() == MAX_ATTEMPT_COUNT) {
+        if (failure.getErrorCode() != ErrorCode.UNAVAILABLE || isLastAttempt()) {
           throw failure;
         }
       }
@@ -197,6 +196,10 @@ final class QueryExecution implements PlanExecutor.Execution {
    */
   ShardLayout getLayout(long tableId) {
     return layoutByTable.computeIfAbsent(tableId, services.layouts()::getLayout);
+  }
+
+  boolean isLastAttempt() {
+    return attemptAccounts.size() == MAX_ATTEMPT_COUNT;
   }
 
   String getUserName() {

@@ -443,6 +443,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
               0,
               isLookup,
               isStreamed,
+              query.isLastAttempt(),
               ranking);
       templates.add(new TaskSender.Template(request, frames, System.nanoTime()));
     }

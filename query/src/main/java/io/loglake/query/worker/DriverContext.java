@@ -37,6 +37,7 @@ final class DriverContext implements QueryContext, CpuAccount {
   private final SchedulingPolicy.TaskSchedule schedule;
   private final CpuScheduler scheduler;
   private final long operatorShareBytes;
+  private final boolean isLastAttempt;
 
   private volatile Thread thread = Thread.currentThread();
   private ShardQueue.@Nullable PassMembership passMembership;
@@ -53,7 +54,11 @@ final class DriverContext implements QueryContext, CpuAccount {
   private long sharedCpuNanos;
 
   DriverContext(
-      QueryAccount account, SchedulingPolicy.TaskSchedule schedule, long operatorShareBytes) {
+      QueryAccount account,
+      SchedulingPolicy.TaskSchedule schedule,
+      long operatorShareBytes,
+      boolean isLastAttempt) {
+    this.isLastAttempt = isLastAttempt;
     this.operatorShareBytes = operatorShareBytes;
     this.account = account;
     this.schedule = schedule;
@@ -116,6 +121,11 @@ final class DriverContext implements QueryContext, CpuAccount {
   @Override
   public boolean isCostly() {
     return schedule.isCostly();
+  }
+
+  @Override
+  public boolean isLastAttempt() {
+    return isLastAttempt;
   }
 
   @Override

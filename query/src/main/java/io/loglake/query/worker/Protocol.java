@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Protocol {
   /** Frames: the {@code Fragment}, then the rows of each of {@link TaskRequest#inputs}. */
-  public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task.v6", false).withRelay();
+  public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task.v7", false).withRelay();
 
   /** A {@link GroupTaskRequest} for a combiner. Frames and reply are those of {@link #RUN_TASK}. */
-  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task.v5", false);
+  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task.v6", false);
 
   /** A {@link SelectRequest} and a frame of group keys. The reply is a frame of rows. */
   public static final RpcMethod SELECT_GROUPS =
@@ -71,6 +71,7 @@ public final class Protocol {
    * @param maxMemoryBytes the user's limit for the query on one node
    * @param maxInlineBytes the largest encoded output that the reply may carry
    * @param isStreamed whether the consumer reads the output once, while the task produces it
+   * @param isLastAttempt whether the earlier attempts of the query have failed, and none follows
    * @param ranking if present, an output with many groups is held and its bounds are returned
    */
   public record TaskRequest(
@@ -89,6 +90,7 @@ public final class Protocol {
       int maxInlineBytes,
       boolean isLookup,
       boolean isStreamed,
+      boolean isLastAttempt,
       @Nullable Ranking ranking) {
 
     /** Returns the request for some shards, {@code elapsedMillis} after this one was created. */
@@ -109,6 +111,7 @@ public final class Protocol {
           inlineBytes,
           isLookup,
           isStreamed,
+          isLastAttempt,
           ranking);
     }
   }

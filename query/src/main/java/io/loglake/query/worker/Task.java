@@ -157,7 +157,8 @@ final class Task implements AutoCloseable {
       PlanNode combinePlan = work.fragment().combinePlan();
       driver =
           new Driver(
-              new DriverContext(account, work.schedule(), work.operatorShareBytes()),
+              new DriverContext(
+                  account, work.schedule(), work.operatorShareBytes(), request.isLastAttempt()),
               combinePlan == null ? null : new PartialResults(combinePlan));
     }
     driver.context().startStep(membership);

@@ -31,7 +31,7 @@ class DriverContextTest {
         SchedulingPolicy.TaskSchedule schedule =
             policy.openSchedule("user", System.nanoTime(), 0, false, CostHistory.CostClass.UNKNOWN);
         DriverContext context =
-            new DriverContext(new QueryAccount(new MemoryPool(0, 0)), schedule, 0);
+            new DriverContext(new QueryAccount(new MemoryPool(0, 0)), schedule, 0, false);
         schedule.getScheduler().submit(schedule.getPriority(), () -> runDriver(context));
       }
       unstartedDrivers.await();
@@ -54,7 +54,8 @@ class DriverContextTest {
               new QueryAccount(
                   pool.createQueryOwner("query", MemoryPool.Priority.SCAN, Long.MAX_VALUE)),
               schedule,
-              0);
+              0,
+              false);
       CountDownLatch hasCore = new CountDownLatch(1);
       schedule
           .getScheduler()

@@ -127,6 +127,7 @@ class HungSpillDiskTest {
         0,
         false,
         false,
+        false,
         null);
   }
 

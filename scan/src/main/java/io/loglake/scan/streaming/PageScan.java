@@ -76,15 +76,19 @@ final class PageScan {
         .toList();
   }
 
-  /** Returns whether one of the files was lately unreachable, and the cache may have its rows. */
+  /**
+   * Returns whether one of the files may be unreachable, and the cache may have its rows. The last
+   * attempt of a query suspects every file, because the others ended at their first failed read.
+   */
   boolean needsCachedRows() {
     FileReaders readers = scope.table().getReaders();
-    return readers.hasUnreachableFiles()
+    boolean isLastAttempt = scope.context().isLastAttempt();
+    return (isLastAttempt || readers.hasUnreachableFiles())
         && scope.shards().stream()
             .anyMatch(
                 shard ->
                     scope.snapshot().findFiles(shard.buckets(), times).stream()
-                        .filter(readers::isUnreachable)
+                        .filter(file -> isLastAttempt || readers.isUnreachable(file))
                         .anyMatch(file -> mayBeCached(shard, file)));
   }
 
