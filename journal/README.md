@@ -21,6 +21,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Millisecond timestamps and Iceberg](design/iceberg-timestamps.md)
 - [Locality, unreachable files and the pace of recovery](design/locality.md)
 - [Paced merges](design/paced-merges.md)
+- [Telling a power loss from a rollback](design/power-loss-or-rollback.md)
 - [Secondary indexes: rare partition values and ids](design/secondary-indexes.md)
 - [Sort order: bucket key first](design/sort-order.md)
 - [A text index in daily files](design/text-index.md)
@@ -126,6 +127,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Modules, packages and the time of the tests](design/modules-and-test-time.md)
 - [Open leads](design/open-leads.md)
 - [Independent promise check](design/promise-check.md)
+- [Leads on sessions and query memory](design/session-and-memory-leads.md)
 - [Suspected losses that are none](design/restore-and-clock-leads.md)
 - [Locality, routing and general kernels on separate machines](design/separate-machines.md)
 
