@@ -18,8 +18,9 @@ import java.util.function.LongSupplier;
 
 /**
  * The median of the local clock and a sample of {@link PeerClocks}. Retention relies on commit
- * times, and a catalog member may share a wrong clock with a Kafka node. Until another host has
- * answered, a reading may block to sample the nodes that have changed. Thread-safe.
+ * times, and a catalog member may share a wrong clock with a Kafka node. Until a majority of the
+ * hosts has confirmed the median, a reading may block to sample the nodes that have changed.
+ * Thread-safe.
  */
 public final class ClusterClock implements InstantSource, AutoCloseable {
   /** A smaller offset may be the latency of the call, and would make this clock jitter. */
@@ -35,10 +36,12 @@ public final class ClusterClock implements InstantSource, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("cluster-clock").factory());
   private volatile Offsets offsets;
-  private volatile boolean hasSampledOtherHost;
   private volatile List<NodeInfo> sampledNodes = List.of();
 
-  /** Whether the cluster has other hosts, none of which has answered since the start. */
+  /** The number of hosts at the last sample that their majority confirmed. */
+  private volatile int confirmedHostCount = 1;
+
+  /** Whether the cluster has more hosts than {@link #confirmedHostCount}. */
   private volatile boolean isUnconfirmed;
 
   /** How far the median is ahead of the local wall clock, and of the monotonic clock. */
@@ -86,26 +89,39 @@ public final class ClusterClock implements InstantSource, AutoCloseable {
 
   synchronized void updateOffset() {
     List<NodeInfo> nodes = membership.getNodes();
-    List<Long> samples = PeerClocks.readOffsetsMillis(client, localAddress, nodes, monotonicMillis);
-    offsets =
+    List<Long> samples =
+        new ArrayList<>(PeerClocks.readOffsetsMillis(client, localAddress, nodes, monotonicMillis));
+    boolean hasOnlySilentPeers =
         samples.isEmpty()
-                && nodes.stream().anyMatch(node -> !node.rpcAddress().equals(localAddress))
-            ? new Offsets(0, offsets.monotonicMillis())
-            : computeOffsets(samples);
-    if (!hasSampledOtherHost) {
-      boolean hasOtherHost = !PeerClocks.hasOneHost(localAddress, nodes);
-      isUnconfirmed = hasOtherHost && samples.isEmpty();
-      hasSampledOtherHost = hasOtherHost && !samples.isEmpty();
-      sampledNodes = nodes;
-    }
-  }
-
-  /** Of two middle clocks it takes the later one, which can only delay retention. */
-  private Offsets computeOffsets(List<Long> peerSamples) {
-    List<Long> samples = new ArrayList<>(peerSamples);
+            && nodes.stream().anyMatch(node -> !node.rpcAddress().equals(localAddress));
     long localMillis = localClock.millis() - monotonicMillis.getAsLong();
     samples.add(localMillis);
     Collections.sort(samples);
+    int hostCount =
+        PeerClocks.hasOneHost(localAddress, nodes)
+            ? 1
+            : PeerClocks.countHostNames(localAddress, nodes);
+    boolean isConfirmed = isMedianConfirmed(samples, hostCount);
+    Offsets sampled = computeOffsets(samples, localMillis);
+    offsets =
+        hasOnlySilentPeers || (!isConfirmed && confirmedHostCount > 1)
+            ? new Offsets(sampled.wallMillis(), offsets.monotonicMillis())
+            : sampled;
+    isUnconfirmed = !isConfirmed && hostCount > confirmedHostCount;
+    if (isConfirmed) {
+      confirmedHostCount = hostCount;
+    }
+    sampledNodes = nodes;
+  }
+
+  /** Returns whether the hosts that are missing from {@code samples} cannot raise its median. */
+  private static boolean isMedianConfirmed(List<Long> samples, int hostCount) {
+    return samples.size() > hostCount / 2
+        && samples.get(hostCount / 2) - samples.get(samples.size() / 2) < MIN_OFFSET.toMillis();
+  }
+
+  /** Of two middle clocks it takes the later one, which can only delay retention. */
+  private static Offsets computeOffsets(List<Long> samples, long localMillis) {
     long medianMillis = samples.get(samples.size() / 2);
     return Math.abs(medianMillis - localMillis) < MIN_OFFSET.toMillis()
         ? new Offsets(0, localMillis)
@@ -113,14 +129,13 @@ public final class ClusterClock implements InstantSource, AutoCloseable {
   }
 
   private boolean needsFirstSample() {
-    if (hasSampledOtherHost) {
-      return false;
-    }
     List<NodeInfo> nodes = membership.getNodes();
-    return !nodes.equals(sampledNodes) && !PeerClocks.hasOneHost(localAddress, nodes);
+    return !nodes.equals(sampledNodes)
+        && PeerClocks.countHostNames(localAddress, nodes) > confirmedHostCount
+        && !PeerClocks.hasOneHost(localAddress, nodes);
   }
 
-  /** While no other host answers, the latest commit bounds the error of a slow local clock. */
+  /** Until the median is confirmed, the latest commit bounds the error of slow clocks. */
   @Override
   public Instant instant() {
     if (needsFirstSample()) {

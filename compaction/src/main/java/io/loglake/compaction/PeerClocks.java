@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,6 +90,19 @@ public final class PeerClocks {
                                                 - referenceMillis.getAsLong())))
             .toList();
     return calls.stream().flatMap(call -> call.join().stream()).sorted().toList();
+  }
+
+  /**
+   * Returns the number of host names of {@code nodes}, including those that are down, up to the
+   * size of a sample with the local clock. It resolves no name, so aliases count separately.
+   */
+  static int countHostNames(String localAddress, List<NodeInfo> nodes) {
+    return (int)
+        Stream.concat(Stream.of(localAddress), nodes.stream().map(NodeInfo::rpcAddress))
+            .map(PeerClocks::getHost)
+            .distinct()
+            .limit(MAX_PEER_COUNT + 1)
+            .count();
   }
 
   static boolean hasOneHost(String localAddress, List<NodeInfo> nodes) {

@@ -190,6 +190,55 @@ class PeerClocksTest {
   }
 
   @Test
+  void clusterClockIsNotBehindTheLastCommitWhileSlowHostsAreAMinority() {
+    Map<String, Long> millisByAddress = createHosts(0, 0, NO_ANSWER, NO_ANSWER, NO_ANSWER);
+    try (ClusterClock clock = createClusterClock(millisByAddress, 800_000)) {
+      assertThat(clock.millis()).isEqualTo(800_000);
+
+      millisByAddress.put("127.0.0.3:1", 900_000L);
+      clock.updateOffset();
+      assertThat(clock.millis()).isEqualTo(800_000);
+
+      // A second process of the host changes the nodes, which causes a sample.
+      millisByAddress.putAll(Map.of("127.0.0.4:1", 900_000L, "127.0.0.4:2", 900_000L));
+      assertThat(clock.millis()).isEqualTo(900_000);
+    }
+  }
+
+  @Test
+  void clusterClockKeepsTheMajorityTimeWhileOnlySlowHostsAnswer() {
+    Map<String, Long> millisByAddress = createHosts(0, 0, 900_000, 900_000, 900_000);
+    try (ClusterClock clock = createClusterClock(millisByAddress)) {
+      clock.updateOffset();
+
+      millisByAddress.putAll(createHosts(0, 0, NO_ANSWER, NO_ANSWER, NO_ANSWER));
+      clock.updateOffset();
+
+      assertThat(clock.millis()).isEqualTo(900_000);
+    }
+  }
+
+  @Test
+  void clusterClockSamplesNewHostsBeforeTheNextReading() {
+    Map<String, Long> millisByAddress = createHosts(0, 0);
+    try (ClusterClock clock = createClusterClock(millisByAddress)) {
+      clock.updateOffset();
+
+      millisByAddress.putAll(createHosts(0, 0, 900_000, 900_000, 900_000));
+
+      assertThat(clock.millis()).isEqualTo(900_000);
+    }
+  }
+
+  @Test
+  void clusterClockIgnoresAFastLastCommitWhileAMinorityIsDown() {
+    try (ClusterClock clock =
+        createClusterClock(createHosts(100, 100, 100, NO_ANSWER, NO_ANSWER), 900_000)) {
+      assertThat(clock.millis()).isEqualTo(100);
+    }
+  }
+
+  @Test
   void clusterClockOfOneHostIgnoresTheLastCommit() {
     try (ClusterClock clock = createClusterClock(Map.of("127.0.0.1:1", 100L), 900_000)) {
       clock.updateOffset();
@@ -211,6 +260,15 @@ class PeerClocksTest {
         "127.0.0.1:1",
         () -> createNodes(millisByAddress),
         () -> lastCommitMillis);
+  }
+
+  /** The first host is the local one. */
+  private static Map<String, Long> createHosts(long... hostMillis) {
+    Map<String, Long> millisByAddress = new HashMap<>();
+    for (long millis : hostMillis) {
+      millisByAddress.put("127.0.0.%d:1".formatted(millisByAddress.size() + 1), millis);
+    }
+    return millisByAddress;
   }
 
   private static long readClusterMillis(Map<String, Long> millisByAddress) {
