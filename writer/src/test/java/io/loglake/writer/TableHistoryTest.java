@@ -12,6 +12,7 @@ import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.ingest.TopicLifecycle;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -157,6 +158,50 @@ class TableHistoryTest {
         .hasMessageContaining("needs the option kafka_start");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesBothNamesAfterARenameAndDropOfAnEarlierVersion(int renameCount) {
+    String name = "combined_" + renameCount;
+    cluster.createTable(name, 1);
+    commitStatements(List.of(new Create("other", name)));
+    cluster.produceIds(name, 1, 0, 3);
+    storeDropOfEarlierVersion(name);
+    cluster.catalog.dropTable(name);
+    List<String> names = List.of(name, "second", "third").subList(0, renameCount + 1);
+    for (int index = 0; index < renameCount; index++) {
+      cluster.catalog.compareAndSetProperty(
+          "ingest/renamed/" + name + "/" + names.get(index), 0, names.get(index + 1));
+    }
+
+    for (String refusedName : List.of(name, names.getLast())) {
+      assertThatThrownBy(() -> commitStatements(List.of(new Create(refusedName, name))))
+          .hasMessageContaining("needs the option kafka_start");
+      createTableAtEarliest(refusedName, name);
+    }
+    cluster.produceIds(name, 1, 3, 4);
+    commitStatements(List.of(new Drop(names.getLast())));
+    commitStatements(List.of(new Create(names.getLast(), name), new Create("unrelated", name)));
+
+    assertThat(readStartOffset(names.getLast())).isEqualTo(4);
+    assertThat(readStartOffset("unrelated")).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(value = "N695", message = "Expecting code to raise a throwable")
+  void refusesTheLastNameAfterTheFormerNameIsDroppedAgain() {
+    cluster.createTable("reused", 1);
+    commitStatements(List.of(new Create("other", "reused")));
+    cluster.produceIds("reused", 1, 0, 3);
+    storeDropOfEarlierVersion("reused");
+    cluster.catalog.dropTable("reused");
+    cluster.catalog.compareAndSetProperty("ingest/renamed/reused/reused", 0, "last");
+    createTableAtEarliest("reused", "reused");
+    commitStatements(List.of(new Drop("reused")));
+
+    assertThatThrownBy(() -> commitStatements(List.of(new Create("last", "reused"))))
+        .hasMessageContaining("needs the option kafka_start");
+  }
+
   @Test
   void startsAfterADropOfAnEarlierVersion() {
     cluster.createTable("upgraded", 1);
@@ -167,6 +212,10 @@ class TableHistoryTest {
     commitStatements(List.of(new Create("upgraded", "upgraded"), new Rename("upgraded", "moved")));
 
     assertThat(readStartOffset("moved")).isEqualTo(3);
+
+    commitStatements(List.of(new Create("upgraded", "upgraded")));
+
+    assertThat(readStartOffset("upgraded")).isEqualTo(3);
   }
 
   @Test
@@ -252,6 +301,18 @@ class TableHistoryTest {
       }
     }
     return true;
+  }
+
+  private void createTableAtEarliest(String name, String topicName) {
+    cluster.catalog.changeDefinitions(
+        batch -> {
+          batch.createTable(
+              cluster.catalog.reserveTableId(),
+              name,
+              List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, false)),
+              Map.of("kafka_topic", topicName, "kafka_start", "earliest"));
+          lifecycle.prepareCreate(batch.getTable(name), batch, _ -> {});
+        });
   }
 
   private void commitStatements(List<Statement> statements) {
