@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.postgresql.util.PSQLException;
 
-/** Loses and restores the catalog twice, on either kind of store, while the query node runs. */
+/**
+ * Loses and restores the catalog three times, on either kind of store, while the query node runs.
+ */
 final class RestoreScenario {
   private RestoreScenario() {}
 
@@ -71,13 +73,23 @@ final class RestoreScenario {
 
       cluster.getLocalCluster().killNodes(List.of("writer-1"));
       emptyCatalog(cluster);
+      Programs.runLogLake("catalog", "restore", "--dir", cluster.getDirectory().toString())
+          .requireSuccess();
+      String addPrice = "ALTER TABLE orders ADD COLUMN price DOUBLE PRECISION";
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreException(PSQLException.class)
+          .until(() -> cluster.queryRows("SELECT id FROM sample"), _ -> true);
+      assertThatThrownBy(() -> cluster.execute(addPrice)).hasMessageContaining("cannot be changed");
+
+      emptyCatalog(cluster);
       tool.getCatalog().openLatestSnapshot().close();
       // Rotation has deleted oldPath, and blob nodes refuse to store a deleted path again.
       String copyPath = oldPath.replace(".backup", "copy.backup");
       Futures.await(store.writeObject(copyPath, oldBackup));
       tool.getCatalog().restoreBackup(copyPath);
-      String addPrice = "ALTER TABLE orders ADD COLUMN price DOUBLE PRECISION";
-      assertThatThrownBy(() -> cluster.execute(addPrice)).hasMessageContaining("cannot be changed");
+      // The replay of an older backup may need the columns that its restore has undone.
+      cluster.execute("ALTER TABLE orders ADD COLUMN note TEXT");
       assertThatThrownBy(() -> cluster.execute("DELETE FROM orders WHERE id < 500"))
           .hasMessageContaining("may lack rows");
       cluster.getLocalCluster().startNodes(List.of("writer-1"));
