@@ -6,11 +6,7 @@
 - **Fix:** `PlanBuilder` moves the check above the limit, unless the value is a sort key. Rows that `OFFSET` skips are checked, as in PostgreSQL.
 - **Test:** `StatementComparisonTest`.
 - **Cost:** The sort carries the row count too.
-- **Other errors in the subquery**, such as a division by zero, came from its join below the sort. If a correlated subquery has a call that fails for ordinary values,
-  `SelectBinder` now limits the rows first, joins the subquery and sorts again. Cost: the second sort, and the limited rows in the coordinator's memory.
-  Tests: `raisesNoErrorWithinTheSubqueryOfARowPastTheLimit`, `limitsTheRowsOfASubqueryThatCanFail`.
-- **Open:** The stored rows cannot spill, so the rewrite stops at 1,000 rows of `OFFSET` and `LIMIT`; past that it could turn an answer into `53200`. It also needs an `ORDER BY`
-  without a subquery in the same `SELECT`, and rows that depend on no outer query. Expected failure: `StatementComparisonTest.raisesNoErrorWithinTheSubqueryOfARowPastALargeLimit`.
+- **Open:** The subquery itself is a join below the sort, so another error within it, such as a division by zero, still fails the statement. Joining above a limit of up to 1,000 rows (fd631468) fixed that, but caused [N770 and N771](bug-N770-subquery-above-a-limit.md), and was reverted. Expected failure: `StatementComparisonTest.raisesNoErrorWithinTheSubqueryOfARowPastTheLimit`.
 
 **Retest** (independent model tester, query execution). About 600 statements with scalar subqueries under LIMIT and OFFSET returned no wrong row, but
 LIMIT 0 with an OFFSET now failed (N182).

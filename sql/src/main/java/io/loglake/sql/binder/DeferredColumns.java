@@ -213,34 +213,12 @@ final class DeferredColumns {
 
   /** Like {@link #attachOperators}, with the windows below any set-returning function. */
   Relation attachSelectList(Relation input, Collection<? extends Expression> expressions) {
-    return attachOperators(attachWindows(input, expressions), expressions);
-  }
-
-  Relation attachWindows(Relation input, Collection<? extends Expression> expressions) {
     BitSet ids = findColumnsTransitively(expressions);
     List<ColumnReference> windows =
         listDefinitions(WindowCall.class).keySet().stream()
             .filter(column -> ids.get(column.index()))
             .toList();
-    return attachOperators(input, windows);
-  }
-
-  /** Returns the subqueries of {@code expressions}, with their aggregates. */
-  List<Subquery> listSubqueries(Collection<? extends Expression> expressions) {
-    BitSet ids = findColumnsTransitively(expressions);
-    List<Subquery> subqueries = new ArrayList<>();
-    definitions.forEach(
-        (column, definition) -> {
-          if (ids.get(column.index()) && definition instanceof Exists exists) {
-            subqueries.add(exists.subquery());
-          } else if (ids.get(column.index())
-              && definition instanceof SubqueryAggregates(Subquery subquery, var calls)) {
-            subqueries.add(
-                subquery.withRelation(
-                    new Relation.Aggregate(subquery.relation(), List.of(), calls)));
-          }
-        });
-    return subqueries;
+    return attachOperators(attachOperators(input, windows), expressions);
   }
 
   boolean containsSetFunction(Collection<? extends Expression> expressions) {

@@ -7,12 +7,10 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.sql.plan.ColumnAllocator;
-import io.loglake.sql.plan.EvaluationErrors;
 import io.loglake.sql.plan.Ordering;
 import io.loglake.sql.plan.Predicates;
 import io.loglake.sql.plan.Relation;
 import io.loglake.sql.plan.ScalarExpressions;
-import io.loglake.sql.plan.Subquery;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,9 +38,6 @@ import org.jspecify.annotations.Nullable;
 /** Binds the clauses of one SELECT in their order of evaluation. */
 final class SelectBinder {
   private static final int MAX_COLUMN_COUNT = 1664;
-
-  /** Bounds the rows below a subquery's join that the coordinator keeps in memory. */
-  private static final int MAX_STORED_ROW_COUNT = 1000;
 
   private final Binder binder;
   private final ColumnAllocator allocator;
@@ -180,18 +175,8 @@ final class SelectBinder {
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "a set-returning function that is in neither DISTINCT ON nor its ORDER BY is not supported");
     }
-    List<Ordering> sortTerms =
-        terms.stream().filter(term -> !(term.expression() instanceof Literal)).toList();
-    long offset = orderBy == null ? 0 : bindRowCount(orderBy.offset, "OFFSET", 0, outerScope);
-    long limit = orderBy == null ? -1 : bindRowCount(orderBy.fetch, "LIMIT", -1, outerScope);
     Relation relation =
-        isDistinct || limit <= 0
-            ? null
-            : tryAttachAboveLimit(input, definitions, sortTerms, offset + limit);
-    if (relation == null) {
-      relation =
-          deferred.attachSelectList(input, definitions.values()).applyDefinitions(definitions);
-    }
+        deferred.attachSelectList(input, definitions.values()).applyDefinitions(definitions);
     if (!keys.isEmpty()) {
       relation =
           allocator.limitPartitions(
@@ -207,51 +192,14 @@ final class SelectBinder {
               columns.stream().map(ColumnReference.class::cast).distinct().toList(),
               Map.of());
     }
-    Relation.Sort sort = new Relation.Sort(relation, sortTerms, offset, limit);
+    Relation.Sort sort =
+        new Relation.Sort(
+            relation,
+            terms.stream().filter(term -> !(term.expression() instanceof Literal)).toList(),
+            orderBy == null ? 0 : bindRowCount(orderBy.offset, "OFFSET", 0, outerScope),
+            orderBy == null ? -1 : bindRowCount(orderBy.fetch, "LIMIT", -1, outerScope));
     return new BoundQuery(
         sort.dropsRows() || !sort.ordering().isEmpty() ? sort : relation, names, columns);
-  }
-
-  /**
-   * Computes {@code definitions} for only the first {@code rowCount} rows, which it returns in any
-   * order, because PostgreSQL evaluates no subquery for a row past the limit. Returns null if no
-   * correlated subquery can fail, or if those rows depend on a subquery.
-   */
-  private @Nullable Relation tryAttachAboveLimit(
-      Relation input,
-      Map<ColumnReference, Expression> definitions,
-      List<Ordering> ordering,
-      long rowCount) {
-    List<Expression> keyColumns = ordering.stream().map(Ordering::expression).toList();
-    Map<ColumnReference, Expression> keys = new LinkedHashMap<>(definitions);
-    keys.keySet().retainAll(keyColumns);
-    if (ordering.isEmpty()
-        || rowCount > MAX_STORED_ROW_COUNT
-        || deferred.listSubqueries(definitions.values()).stream()
-            .noneMatch(SelectBinder::canFailForOuterRow)
-        || !deferred.listSubqueries(keys.values()).isEmpty()
-        || deferred.containsSetFunction(definitions.values())) {
-      return null;
-    }
-    Relation rows = deferred.attachWindows(input, definitions.values()).applyDefinitions(keys);
-    if (!rows.findFreeIds().isEmpty()) {
-      return null;
-    }
-    Map<ColumnReference, Expression> values = new LinkedHashMap<>(definitions);
-    values.keySet().removeAll(keys.keySet());
-    return deferred
-        .attachOperators(new Relation.Sort(rows, ordering, 0, rowCount), values.values())
-        .applyDefinitions(values);
-  }
-
-  private static boolean canFailForOuterRow(Subquery subquery) {
-    return !subquery.arguments().isEmpty()
-        && subquery
-            .relation()
-            .containsOperator(
-                operator ->
-                    operator.getExpressions().stream()
-                        .anyMatch(EvaluationErrors::hasRestrictedDomain));
   }
 
   private void bindItem(SqlNode item, ExpressionBinder expressions, Scope scope) {

@@ -117,7 +117,7 @@ public final class EvaluationErrors {
    * Returns whether {@code expression} fails for ordinary values, such as a divisor of 0, and not
    * only on overflow.
    */
-  public static boolean hasRestrictedDomain(Expression expression) {
+  static boolean hasRestrictedDomain(Expression expression) {
     if (!(expression instanceof Call call)) {
       return false;
     }
