@@ -30,3 +30,5 @@ Not built: avoiding streaming for all cached shards after one failure would load
 **Not changed.** The rows of the set in the fourth cause are still loaded again from the outputs.
 
 **Retest** (independent model tester, memory). With a third of the files unreachable, 21 answers were right and 27 statements got `58030`. The cache was partly cold, so this does not confirm the fix.
+
+**Retest** (independent model tester, planner). Cached statements stayed right with all blob nodes killed. That a third attempt ran is not confirmed.

@@ -27,3 +27,5 @@ a task times out after 15 minutes, a missing file fails its read, and a job comp
 **Retest** (independent model tester, memory). Merges of 1,500 sparse columns and a split of 45 days finished.
 
 **Retest** (independent model tester, memory). Idle cursors over wide rows get `53000` from the seventh to ninth on, and query memory returned to 0.
+
+**Retest** (independent model tester, storage and SQL). Merges in two passes stayed exact through a `DELETE`, a killed blob node and a killed writer. Twelve concurrent clients stopped at the column limit with `54000`, and no node ended. A restart at that limit was not finished.

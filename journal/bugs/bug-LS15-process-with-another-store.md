@@ -26,3 +26,5 @@ Its reads from a bucket that is behind fail with `58030`. A member that starts b
 **Retest** (independent model tester, restore and upgrade). A new endpoint for the same bucket worked after a restore. A wrong bucket was not tried.
 
 **Retest** (independent model tester, restore). A mirrored second MinIO is refused. It found the regression N516.
+
+**Retest** (independent model tester, catalog). A write through another endpoint gets `58030` while that endpoint leads to a stale copy, and succeeds otherwise.

@@ -22,3 +22,5 @@ Expected failure: `ClusterSessionsTest.listsAnIncompressibleHistoryWhileOthersHo
 
 **Retest** (independent model tester, query execution). Sixty concurrent readers of system.queries on three query nodes succeeded, and joins and a
 window over a VALUES list of several batches matched PostgreSQL 15.
+
+**Retest** (independent model tester, planner). 4,500 entries were equal from three nodes. A read costs a peer about 50 ms of CPU time instead of 34, in one noisy run. Overload was not tested.

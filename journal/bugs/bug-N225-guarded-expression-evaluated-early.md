@@ -20,3 +20,5 @@ A whole fix needs columns that the engine evaluates lazily. Expected failure: `k
 
 **Retest** (independent model tester, scans and memory). On 5e9c6bc7, with only the first fix, the finder's statement and 69 of its 72 generated ones equal
 PostgreSQL. The other 3 (sum FILTER over a large CASE divided by n) fail with 22012, as on 978b5145. a tester's script was not rerun.
+
+**Retest** (independent model tester, planner). About 13,400 generated statements gave no wrong row against PostgreSQL, and none raised an error of a hidden row.

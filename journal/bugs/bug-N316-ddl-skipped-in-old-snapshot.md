@@ -16,3 +16,5 @@ order among the added ones (`commitsAChangeOfItsOwnColumnBesideAnotherNewColumn`
 
 One needless but safe `40001` remains, as an expected failure: a `TRUNCATE` after reading another table's `row_count` (`commitsATruncationAfterReadingTheRowCountOfAnotherTable`).
 A system table does not see the filter above it. Ignoring such reads would let "truncate if empty" remove rows that it never saw.
+
+**Retest** (independent model tester, source topics). 43 generated histories of two sessions put no value in a wrong column.

@@ -12,3 +12,5 @@ under any limit, and these regular rows grow up to 16 times when decoded. N221's
 **Test.** `HotKeyTopListTest`, and `QueryLifecycleTest.boundsInlineRepliesBehindCombinersByTheMemoryLimit` for the budget.
 
 **Cost.** Under a limit below 128 MiB, or 1 GiB behind combiners, more outputs are fetched by a separate call.
+
+**Retest** (independent model tester, planner). 493 distributed results at 48 MiB equaled PostgreSQL's, also with killed nodes. The original funnel was not run.

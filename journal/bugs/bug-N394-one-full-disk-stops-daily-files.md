@@ -16,3 +16,5 @@ repair and backfill copy an object back to its primary targets, and may use thei
 If the other disks cannot hold three replicas in as many zones, as with three nodes, the merges still wait. A write that a failing target hands off can still reach an excluded disk.
 
 **Test.** `MinorityFaultTest.reportsSpareBytesWhileOneOfSixDisksIsNearlyFull`, `SpareCapacityTest`, and that of N560.
+
+**Retest** (independent model tester, storage and SQL). N560's case writes daily files and leaves the full disk untouched. Two leads are in open-leads.md.

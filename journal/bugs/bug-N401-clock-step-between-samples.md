@@ -22,3 +22,5 @@ That bound ends with the first answer, because one fast clock would otherwise se
 **Cost.** Until another host has answered, the first log entry after a change of the nodes can wait up to 4 s for silent ones.
 
 **Retest** (independent model tester, sources). The original case passes. A retest of the wrong clock at the start found [N731](bug-N731-slow-minority-confirms-the-clock.md), since whose fix one answer no longer ends the bound.
+
+**Retest** (independent model tester, catalog). Another start order still lost rows (N731).

@@ -16,3 +16,5 @@
 
 **Remainder, fixed.** A changed but well-formed `quorum-state` was trusted. `ChecksummedStateStore` now adds a checksum field, which Kafka ignores. A wrong checksum counts as a malformed file, and so does a missing file beside `leader-changes.v1`.
 A second file was rejected, because the two could not be replaced atomically. Tests: `MetadataLogScanTest.readsNoChangedElectionStateAfterAFlippedBit`, `MetadataRepairTest.startsWithChangedIdsInStateFiles` and `MetadataLogTransferTest.findsAMissingElectionStateOnlyAfterAnElection`.
+
+**Retest** (independent model tester, Kafka). Upgrades, kills and power losses gave no false report. No file was corrupted.

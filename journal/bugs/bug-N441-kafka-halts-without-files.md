@@ -17,3 +17,5 @@ in turn for 30 s. No process ended, each node was in sync within 6 s afterwards,
 **Retest** (independent model tester, Kafka). Under descriptor and inode limits no process ended, and the nodes were ready within 6 s.
 
 **Remainder, fixed.** An I/O error before Kafka first served still ended the process. That start is now repeated like a later one. A wrong setting or an unusable port still ends the process. Test: `MetadataRepairTest.startsOnceAFileCanBeWritten`.
+
+**Retest** (independent model tester, Kafka). With each of four files read-only at the first start, the process stayed, and kept all 400 records.

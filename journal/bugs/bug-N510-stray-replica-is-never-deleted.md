@@ -20,3 +20,5 @@ It costs one read of the metadata log at each start and each deletion, and one c
 **Limits.** The catalog keeps the last 4,000 deletions. An old replica of a partition that has been assigned to the node again stays until its topic is deleted.
 
 **Retest** (independent model tester, Kafka). A node deleted the strays of a topic that was re-created while it was down. No stray with the only records was deleted.
+
+**Retest** (independent model tester, Kafka). A node that was down during a deletion, a re-creation, a trim of the metadata log and a restore deleted all four stray directories. Live topics were complete.

@@ -12,3 +12,5 @@
 - **Cost:** The override on disks that were in fact rolled back loses what only the missing node knows.
 
 **Retest** (independent model tester, restore). The override ends the suspension, is ignored when it is left set, and yields to evidence on a live blob node. It does not wait for a blob node that is still starting.
+
+**Retest** (independent model tester, catalog). One of six down blob nodes serves. One of three stays suspended, and the error names it.

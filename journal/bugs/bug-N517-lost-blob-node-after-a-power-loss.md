@@ -9,3 +9,5 @@
   The earlier objection, that a replaced disk would block a restore for good, overlooked `--backup`.
 - **Test:** `PowerLossListingTest`, and in `RolledBackMachineTest` `comparesWithTheBlobDisksFromBeforeTheFirstReboot` and `overrideEndsOnlyTheSuspensionOfItsStart`.
 - **Cost:** A power loss that empties one of three blob disks needs `catalog.trust_local_state`, like one that destroys the machine, and a restore in that state needs `--backup`. The suspension has one more field.
+
+**Retest** (independent model tester, catalog). The original case is refused, and power losses after replacements, additions and decommissions recover. A plain restore still lost the row (N730).

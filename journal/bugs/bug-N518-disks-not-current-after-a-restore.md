@@ -9,3 +9,5 @@
 - **Remainder:** Disks that rebooted before a new cluster's first backup had the same problem, within one incarnation. A disk whose check found no required object is now checked again whenever the catalog's position changes.
 
 **Retest** (independent model tester, restore). The disks became current after a restore, and a later reboot with one blob node down served.
+
+**Retest** (independent model tester, catalog). Disks that rebooted before the first backup become current.

@@ -44,3 +44,5 @@ A start first tries to [copy the segment](bug-N570-gap-deletes-the-only-copies.m
 
 **Open.** A log has no list for about 100 ms after a trim, a truncation or a compaction, and from Kafka's loading of it until the broker serves. The list lacks a segment for as long after its roll. A segment that vanishes after a crash in those moments is not detected:
 `SegmentManifestTest.findsASegmentThatVanishesAfterACrashDuringTrimming` is expected to fail.
+
+**Retest** (independent model tester, Kafka). Nine faults during segment rolls, trimming and log compaction, after an upgrade from 53112ab3, lost none of 14,879 records and gave no false report. No segment was deleted after a crash.

@@ -17,3 +17,5 @@ The existing repair then restores the header, or replaces the log. Always applyi
 An entry names its batch by offset and checksum, so after a crash, a truncation or a rollback it matches nothing, and cannot report false damage. A log's first data batch must not exceed the epoch of the snapshot that has its predecessor.
 Tests: `MetadataLogScanTest.findsAChangedEpochOfARecordedLeaderChange`, `findsARaisedEpochOfTheOnlyBatchAfterASnapshot` and `MetadataLogTransferTest.keepsTheLocalLogIfThePeersLastLeaderChangeHasARaisedEpoch`.
 It costs two syncs for each election. A control batch that an earlier version appended has only the first check.
+
+**Retest** (independent model tester, Kafka). The original case passes, and nine faults gave no false report.

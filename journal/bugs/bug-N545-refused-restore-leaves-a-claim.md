@@ -8,3 +8,5 @@
 - **Test:** `SkippedDropsTest.writesNoClaimIfADropDuringTheWaitRefusesTheRestore`, `leavesNoClaimIfADropAfterTheClaimRefusesTheRestore` and `keepsTheClaimOfARestoreWhoseOutcomeIsUnknown`.
 
 **Retest** (independent model tester, restore). A drop during the restore's wait left no claim.
+
+**Retest** (independent model tester, catalog). A drop after the claim refuses the restore and leaves no claim.

@@ -19,3 +19,5 @@ The cost is that a valid row with one such value and the first name of a `PATH` 
 
 **Open.** A header with no fitting JSON below it, or with new names that are a valid time or two valid typed values, is still a row (`refusesALaterHeaderThatIsAlsoAnOrdinaryRow`, expected to fail).
 The same bytes are an ordinary file with one header, which `readsTheFirstNameOfAPathAsAValueAbovePlainText` and `readsTheFirstNameOfAPathAsAValueAboveUnrelatedJson` require to load. No rule is right for both, and refusing both was N506.
+
+**Retest** (independent model tester, source topics). `2024`, `y` and `NaN` as names are refused, and three valid files load.

@@ -12,3 +12,5 @@
 They call `QueryService.beginShutdown`; only the tester's script covers its call by `Node`.
 
 **Cost.** The stopping node's shards move to nodes with colder caches up to 30 s sooner.
+
+**Retest** (independent model tester, storage and SQL). The original case passes. With up to four of nine query nodes stopping, 300 queries and 18 exports had no error.

@@ -18,3 +18,5 @@ The first fix refused only in the former case, and left the latter.
 The tests of concurrent drops in `StartOffsetTest` now run the drop in its batch, with the same expected rows.
 
 **Retest** of the first fix (independent model tester). The original case was refused.
+
+**Retest** (independent model tester, source topics). About 670 generated transactions on three brokers, with racing sessions, failed commits and a restore, gave no wrong start. Data of earlier versions did (N710).

@@ -9,3 +9,5 @@
 **Fix.** That of [N576](bug-N576-failed-drop-skips-records.md). `CREATE TABLE` reads the offsets through its batch.
 
 **Test.** `SourceTopicTest.startsAfterATableThatItsTransactionRenamedAndDroppedOnATrimmedTopic`.
+
+**Retest** (independent model tester, source topics). The original case passes.

@@ -9,3 +9,5 @@
 **Fix.** It records only that name. A `SERIALIZABLE` commit fails if no table has the name any more.
 
 **Test.** `TransactionBindingTest.commitsAfterNamingOneTableInCurrentSnapshotIdBesideDdlOfAnother` and `failsIfTheTableNamedInCurrentSnapshotIdIsGone`.
+
+**Retest** (independent model tester, source topics). It commits beside unrelated DDL, and fails with `40001` after a drop or rename of its table.

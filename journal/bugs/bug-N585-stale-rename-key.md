@@ -9,3 +9,5 @@
 **Fix.** A rename clears the key of the new name. So does a drop, for keys that earlier versions left. The refusal of N575 is gone with the fix of [N576](bug-N576-failed-drop-skips-records.md).
 
 **Test.** `SourceTopicTest.replacesATableThatAnEarlierSwapRenamed`.
+
+**Retest** (independent model tester, source topics). The original case passes.

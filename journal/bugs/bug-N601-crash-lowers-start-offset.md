@@ -15,3 +15,5 @@
 **Open.** An external Kafka still stops the partition, now with an error that names both causes and the statement that continues. So does the bundled one if it crashes before it answers, or if Kafka's
 periodic write of older offsets overtakes this one. Continuing was rejected: the deleted batches were never read, and a broker on an older disk reuses leader epochs (K1), so a log that was rolled
 back and has grown past the position gives the same responses, and its new records would be skipped. `ReadSpanTest.continuesAtALogStartThatACrashLowered` is the expected failure.
+
+**Retest** (independent model tester, ingest). Kills and full disks under continual deletions on three nodes lost or repeated none of 96,800 records. No power loss was tried.

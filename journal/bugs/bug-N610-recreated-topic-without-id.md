@@ -15,3 +15,5 @@ the same batch. A deleted topic does not return, so a batch that was served befo
 **Test.** `RecreatedTopicTest`. The other tests of `FakeBroker` passed once with the id zero, and now use an id, so that they still cover the check at a reconnect.
 
 **Cost.** Without topic ids only: three requests and up to three times the bytes for each response. The throughput was not measured.
+
+**Retest** (independent model tester, ingest). On one broker of Kafka 2.7.2, both re-creations stop the partition, and 240,000 transactional records were exact.

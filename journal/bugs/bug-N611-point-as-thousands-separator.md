@@ -16,3 +16,5 @@ column has one. With `--decimal-comma`, a decimal comma in any column supports 1
 **Cost.** A semicolon-separated file whose only fractions are like `1.250` needs `--decimal-point`.
 
 **Limit.** With any other separator and no decimal comma, `1.250` is 1.25: the file equals an English one.
+
+**Retest** (independent model tester, ingest). About 60 exports of pandas, R, DuckDB and psql load as before or get advice that works, except N760.

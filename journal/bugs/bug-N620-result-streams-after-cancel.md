@@ -6,3 +6,5 @@
 - **Fix:** After each flush, the portal calls `CancelableStream.checkCanceled` of the query, for `COPY TO` and through `FETCH` too. The check also makes the query the session's active one, so a cancel request reaches a cursor that resumes within a batch. Testing only the result's failure future would have missed both cases of `FETCH`.
 - **Test:** `CancelRequestTest.stopsWithinABatchWhoseRowsShareALongValue`.
 - **Cost:** One check for each flushed buffer.
+
+**Retest** (independent model tester, memory). Timeouts and cancels stop `SELECT`, `COPY` and `FETCH` within 0.2 s, and four clients' connections stay usable.

@@ -10,3 +10,5 @@
 - **Limits:** `COPY FROM`, Parquet import and `CREATE TABLE AS` keep the limit of 1 MiB. Copying 20 rows of 39.6 MB in one statement on a node of 4 GiB was refused with `53000`; one row was copied.
 
 The tester's suspicion of wide tables led to [N685](bug-N685-wide-table-exhausts-writer.md).
+
+**Retest** (independent model tester, memory). 300 equal paths end no writer. Rows of 40 MB were exact through compaction, lookup, `DELETE` and restore.

@@ -8,3 +8,5 @@
 - **Not changed:** Map keys have no size limit of their own. A long one counts against the same 4 MiB.
 - **Test:** `DerivedColumnTest.releasesEvictedColumnsThatQueriesHaveScanned`.
 - **Cost:** None. An evicted column is also no longer prefetched, which no query could have used.
+
+**Retest** (independent model tester, memory). 6,000 joins equaled a model, with at most 302 derived columns. The same tester found N750.

@@ -11,3 +11,5 @@
 **Test.** `TableHistoryTest.refusesATopicWhoseOnlyRecordsAreInAnUnreachablePartition`.
 
 **Cost.** That error while a partition has no leader, for a topic that LogLake created and no table reads.
+
+**Retest** (independent model tester, source topics). Only read.

@@ -12,3 +12,5 @@ Only the unit test shows it. On the real programs, about 20 pauses of a writer w
 **Test.** `TrimLockTest`.
 
 **Cost.** If a writer stops within a trim and no later pass visits the topic, as after `DROP TABLE`, `CREATE TABLE` on it fails for 5 minutes from the first attempt, however old the lock is. `kafka_start = 'latest'` does not wait.
+
+**Retest** (independent model tester, source topics). Only read.

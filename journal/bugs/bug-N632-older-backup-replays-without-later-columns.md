@@ -11,3 +11,5 @@
 **Test.** `RestoreWindowTest.recordsWhetherTheRestorePassedOverANewerBackup`, `ReplayCheckTest.acceptsAColumnChangeButNoTruncationAfterTheRestoreOfAnOlderBackup`.
 
 **Cost.** After such a restore, a column of the wrong type rejects replayed records, as it would new ones. If the newer backups were deleted before the restore, the refusal stays.
+
+**Retest** (independent model tester, source topics). An older backup allows column changes, with right values. A later restore of the newest refuses them again.

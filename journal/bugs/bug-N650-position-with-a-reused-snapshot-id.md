@@ -7,3 +7,5 @@
 - **Fix:** The position also has the snapshot's commit time, which must match.
 - **Test:** `RequiredObjectsTest.visitsNoFileOfAnotherCommitWithTheSameSnapshotId`.
 - **Cost:** A position without that field admits no disk. An admitted disk replaces it within a second.
+
+**Retest** (independent model tester, catalog). A cold start of four of seven nodes still takes writes. A reused snapshot id was not run.

@@ -13,3 +13,5 @@ Rejected: printing a plan for neutral statistics. It would not be the plan that 
 **Test.** `HiddenValueTest.explainsAQueryIndependentlyOfHiddenRows`.
 
 **Cost.** Such a user needs someone who may read the tables to explain a statement. The order of unsorted rows, and whether a statement fits its memory limit, still depend on the plan.
+
+**Retest** (independent model tester, storage and SQL). Seven forms of `EXPLAIN` omit the plan; a granted table keeps it.

@@ -12,3 +12,5 @@ PostgreSQL answers `SELECT 0`. A client that fetches until it receives no row do
 **Test.** `PortalTest.repliesAsPostgresDoes`.
 
 **Cost.** Completed portals are still closed when a connection opens its 101st portal. Binding the name of one again succeeds as before, where PostgreSQL gives `42P03`.
+
+**Retest** (independent model tester, storage and SQL). JDBC, asyncpg and psycopg work. None was shown to execute a completed portal again.

@@ -11,3 +11,5 @@
 **Test.** `StatementComparisonTest.givesNullIfOfAnUntypedNullTheTypeOfItsSecondOperand`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, storage and SQL). Of 18 expressions, one is doubtful; it is in open-leads.md.

@@ -17,3 +17,5 @@ Wrong guesses: a lost retry, a lost hash partition and a missing file. The size 
 **Test.** `GrowingDictionaryTest.groupsASegmentWhoseCodesAllExceedTheGroupLimitAfterAnotherLoad`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, scans). The original case passes. 17,721 answers of concurrent statements on cold columns equaled DuckDB's; whether that load shows the bug without the fix was not checked. Reading found N700.

@@ -13,3 +13,5 @@ uses up the row budget, after which the column is loaded into the cache.
 **Cost.** Segments of many files take more requests, and those above the limit decode pages again.
 
 **Test.** `StreamedColumnTest.holdsThePagesOfOnlySomeOfManyFiles`.
+
+**Retest** (independent model tester, scans). 30 scans of wide text in 70 files equaled DuckDB's. Heap and speed were not measured.

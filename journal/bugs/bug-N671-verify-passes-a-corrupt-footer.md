@@ -14,3 +14,5 @@ encoded again instead of copied, because the copy's checksum would hide the dama
 **Remainder.** A file of an earlier version has no checksum until a merge rewrites it, and its footer and secondary indexes are not checked. A changed bound in its statistics is well-formed.
 
 **Test.** `TableVerifierTest.reportsACorruptByteAtAnyOffset` and `FileChecksumTest`, whose `findsACorruptFooterInAFileWithoutAChecksum` is expected to fail.
+
+**Retest** (independent model tester, storage and SQL). Files of 53112ab3 verify and merge. DuckDB and pyiceberg read new files, and `verify` reports a flipped footer bit.

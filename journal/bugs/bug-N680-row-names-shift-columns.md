@@ -16,3 +16,5 @@
 
 **Open.** With `quote = FALSE`, the file equals an ordinary one with trailing separators, which the manual accepts. So does one with a quoted number in its first row and other row names than the default ones.
 `CsvHeaderFinderTest.refusesUnquotedRowNames` is the expected failure.
+
+**Retest** (independent model tester, ingest). R's default row names are refused, and the advice works. The open forms still shift.

@@ -6,3 +6,5 @@
 - **Fix:** After a batch, a converter that retains over 32 MiB frees the arrays and dictionaries of all columns.
 - **Test:** `ConverterMemoryTest.releasesTheDictionariesOfManyColumns` and `releasesTheBuffersOfLongValuesInManyColumns`. On real nodes, the case above and 1,500 records with 900 KB in a different column each were saved and compacted.
 - **Cost:** Tables with dozens of large dictionaries build them again more often. The effect on throughput was not measured.
+
+**Retest** (independent model tester, memory). 1,500 columns end no writer. Every value of 16,000 records with maps, paths and rejected ones equaled a model.

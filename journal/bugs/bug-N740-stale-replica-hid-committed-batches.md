@@ -12,3 +12,5 @@ A new table had no row for those keys, and no error, although the leader had the
 **Test.** `CompactedReplicaTest.keepsACommittedBatchThatAStaleReplicaHasRemoved`.
 
 **Cost.** N410 is open again: the aborted records can become rows. A narrower loss with the same trigger is older, and remains ([N683](bug-N683-stale-follower-skips-committed-batch.md)).
+
+**Retest** (independent model tester, ingest). The original case passes, and N410 shows again.
