@@ -1,8 +1,8 @@
 # N683: a stale follower's response skips a committed batch
 
-**State.** Open.
+**State.** Fixed for one stale replica among three readable ones, except as noted under "What remains".
 
-**Found by** a model developer, in a test for [N740](bug-N740-stale-replica-hid-committed-batches.md). It was shown with fake brokers only.
+**Found by** a model developer, in a test for [N740](bug-N740-stale-replica-hid-committed-batches.md). Three real brokers show it if transactions that survive precede and follow the committed one: a table had 100 aborted rows and none of the 100 committed ones.
 
 **How it showed.** The trigger is that of N740, and an earlier batch is in the same response. The leader has `0:a 1:C 3:commit`, and the stale follower `0:a 3:commit 4:X`. The committed batch C is not read.
 
@@ -10,6 +10,17 @@
 
 **Failed attempt.** Ending the confirmed batches before the other replica's additional one keeps C. It also saves the aborted batch of a stale leader, which is now skipped
 (`skipsATransactionalBatchBeforeAGapThatTheFollowerHasRemoved` failed), so it widens [N410](bug-N410-aborted-batches-of-a-follower.md). In both cases the leader has a transactional batch before a gap, and the follower lacks it.
-A vote of three replicas could separate them, and was not tried.
 
-**Test.** `CompactedReplicaTest.keepsACommittedBatchThatAStaleFollowerLacksWithinAResponse` is expected to fail.
+**Fix.** `ReplicaVote` compares the responses of three or more in-sync replicas, after the headers are confirmed.
+
+- A response may pass over another replica's batch, or have a rewritten one, only if a majority lacks as many records. Otherwise another replica serves the batch. This holds for batches outside transactions too.
+- A transactional batch before a gap is read if a majority has it, and omitted if a majority has removed or aborted it. One stale or corrupt replica has one vote, so it decides neither.
+- If three responses of one replica get no majority, the position is read again without a vote. An unreadable replica therefore stalls nothing.
+
+**Cost.** A compacted range is fetched from up to three replicas, and up to four times while an in-sync replica is unreadable. A log without gaps or rewritten batches needs no further fetch.
+Two stale replicas of three outvote the intact one, even if it leads. Its committed batch is then always omitted; without the vote, it was read if it began a response.
+
+**What remains.** Fewer than three readable replicas, and a stale majority. The vote also compares record counts and not keys, so it can accept the stale replica's version of a batch if an intact replica has removed as many other records from it.
+
+**Test.** `CompactedReplicaTest.keepsACommittedBatchThatAStaleFollowerLacksWithinAResponse`, the generated `readsCurrentBatchesAndNoAbortedOneDespiteOneFaultyReplica`, and `ReplicaVoteTest`.
+`keepsACommittedBatchThatTwoStaleFollowersHaveRemoved` is expected to fail.

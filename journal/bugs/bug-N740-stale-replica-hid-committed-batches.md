@@ -11,6 +11,6 @@ A new table had no row for those keys, and no error, although the leader had the
 
 **Test.** `CompactedReplicaTest.keepsACommittedBatchThatAStaleReplicaHasRemoved`.
 
-**Cost.** N410 is open again: the aborted records can become rows. A narrower loss with the same trigger is older, and remains ([N683](bug-N683-stale-follower-skips-committed-batch.md)).
+**Cost.** The revert opened N410 again. A narrower loss with the same trigger is older ([N683](bug-N683-stale-follower-skips-committed-batch.md)). A vote of three replicas now handles both.
 
-**Retest** (independent model tester, ingest). The original case passes, and N410 shows again.
+**Retest** (independent model tester, ingest). The original case passes, and N410 showed again before the vote.

@@ -22,7 +22,7 @@ final class OpenTransactions {
   /** Returns null unless {@code batch} is transactional and has records. */
   static @Nullable Event findEvent(FetchResult.SourceBatch batch) {
     RecordBatch header = batch.header();
-    if (!TransactionMarkers.isPartOfTransaction(header)) {
+    if (batch.isCompacted() || !TransactionMarkers.isPartOfTransaction(header)) {
       return null;
     }
     return new Event(

@@ -48,6 +48,16 @@ class OpenTransactionsTest {
   }
 
   @Test
+  void takesNoOutcomeFromABatchThatAnotherReplicaHasRemoved() {
+    SourceBatch batch = createBatch(1, 0);
+    PartitionTask task =
+        readBatches(
+            createBatch(0, 0), new SourceBatch(batch.header(), batch.bytes(), false, null, true));
+
+    assertThat(task.findStopReason(createMarker(2, ControlRecordType.COMMIT))).isNull();
+  }
+
+  @Test
   void passesOnlyUnfinishedTransactionsThroughAStripe() {
     var finished = new OpenTransaction(PRODUCER_ID, (short) 0, 0, false, false);
     var unfinished = new OpenTransaction(PRODUCER_ID + 1, (short) 0, 0, true, false);

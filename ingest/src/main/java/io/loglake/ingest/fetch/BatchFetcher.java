@@ -409,6 +409,10 @@ public final class BatchFetcher implements AutoCloseable {
             cursor.offset,
             cursor.isAtBatchStart,
             allowsGaps);
+    boolean requiresVote = allowsGaps && checksMarkers;
+    if (requiresVote) {
+      cursor.vote.recordResponse(node.id(), validated.batches());
+    }
     if (checksMarkers) {
       validated = markers.confirmByMarkers(cursor, validated);
       if (cursor.pendingProbe != null) {
@@ -420,6 +424,9 @@ public final class BatchFetcher implements AutoCloseable {
         isLookupMode && !isCommittedLookup ? data.highWatermark() : data.lastStableOffset();
     if (!batches.isEmpty()) {
       batches = prober.confirmHeaders(cursor, node, data, batches, endOffset);
+      if (requiresVote && !batches.isEmpty()) {
+        batches = prober.confirmByVote(cursor, node, batches);
+      }
       if (!batches.isEmpty()) {
         acceptBatches(cursor, node, batches, endOffset);
       }

@@ -21,6 +21,7 @@ final class Cursor {
 
   final TopicPartition partition;
   final HeaderConfirmation confirmation = new HeaderConfirmation();
+  final ReplicaVote vote = new ReplicaVote();
   long offset;
 
   int lastEpoch;
@@ -181,12 +182,18 @@ final class Cursor {
 
   /** Resets the state of the failures and probes at {@link #offset}. */
   void recordSuccess() {
-    confirmation.clearResponses();
-    completedProbes.clear();
+    restartConfirmation();
+    vote.clearResponses();
     missingOffsetEpoch = -1;
     hasReportedSuccess = true;
-    failureCount = 0;
     emptyResponseCount = 0;
+  }
+
+  /** Compares the headers at {@link #offset} anew, beginning with the leader's. */
+  void restartConfirmation() {
+    confirmation.clearResponses();
+    completedProbes.clear();
+    failureCount = 0;
   }
 
   void advancePastBatches(List<FetchResult.SourceBatch> batches) {

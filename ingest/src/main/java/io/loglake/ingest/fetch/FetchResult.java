@@ -49,12 +49,23 @@ public sealed interface FetchResult {
    *
    * @param nextTransactionOffset null unless Kafka wrote no marker for the batch's transaction.
    *     Then it is the start of the producer's next one, whose outcome {@code isVisible} reports.
+   * @param isCompacted whether the batch is invisible because log compaction has removed it from
+   *     another replica, which says nothing about the outcome of its transaction
    */
   record SourceBatch(
       RecordBatch header,
       ByteBuffer bytes,
       boolean isVisible,
-      @Nullable Long nextTransactionOffset) {
+      @Nullable Long nextTransactionOffset,
+      boolean isCompacted) {
+    public SourceBatch(
+        RecordBatch header,
+        ByteBuffer bytes,
+        boolean isVisible,
+        @Nullable Long nextTransactionOffset) {
+      this(header, bytes, isVisible, nextTransactionOffset, false);
+    }
+
     public SourceBatch(RecordBatch header, ByteBuffer bytes, boolean isVisible) {
       this(header, bytes, isVisible, null);
     }

@@ -58,9 +58,6 @@ final class HeaderConfirmation {
         confirmedCount = Math.max(confirmedCount, countConfirmedHeaders(headers, others));
       }
     }
-    if (confirmedCount > 0 && hasSeveralResponses()) {
-      replacePredecessor(batches.get(confirmedCount - 1).header());
-    }
     return batches.subList(0, confirmedCount);
   }
 

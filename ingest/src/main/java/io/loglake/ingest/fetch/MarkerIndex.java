@@ -23,6 +23,9 @@ final class MarkerIndex {
   private long startOffset;
   private long endOffset;
 
+  /** The last offset in the range that may follow a marker that log compaction removed, or -1. */
+  private long lastGapOffset = -1;
+
   private record TransactionStart(long offset, short producerEpoch) {}
 
   /** The producer's next transaction starts at {@code endOffset}. */
@@ -55,6 +58,7 @@ final class MarkerIndex {
     startsByProducerId.clear();
     missingMarkers.clear();
     endOffset = startOffset;
+    lastGapOffset = -1;
   }
 
   /** {@code batches} were fetched from an offset in the range, or from its end. */
@@ -64,6 +68,7 @@ final class MarkerIndex {
       if (header.nextOffset() > endOffset) {
         if (TransactionMarkers.mayFollowRemovedMarker(header, endOffset)) {
           startsByProducerId.clear();
+          lastGapOffset = header.baseOffset();
         }
         endOffset = header.nextOffset();
         if (TransactionMarkers.isPartOfTransaction(header)) {
@@ -75,6 +80,10 @@ final class MarkerIndex {
         }
       }
     }
+  }
+
+  boolean hasGapAfter(long offset) {
+    return lastGapOffset > offset;
   }
 
   /** Returns null unless the range has the marker of the record at {@code recordOffset}. */

@@ -88,6 +88,11 @@ final class MarkerVerifier {
     }
   }
 
+  /** Returns whether {@code batch} may have the outcome of a later transaction. */
+  boolean mayLackMarker(Cursor cursor, RecordBatch batch) {
+    return batch.isTransactional() && getMarkers(cursor).hasGapAfter(batch.lastOffset());
+  }
+
   void clearMarkers(int partition) {
     markersByPartition.remove(partition);
   }

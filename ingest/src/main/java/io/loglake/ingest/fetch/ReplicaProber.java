@@ -159,6 +159,27 @@ final class ReplicaProber {
     return batches;
   }
 
+  /**
+   * Returns the leading {@code batches} that the {@link ReplicaVote} accepts. If there are none,
+   * the next fetch goes to another replica, or the position is read again without a vote.
+   */
+  List<FetchResult.SourceBatch> confirmByVote(
+      Cursor cursor, Node node, List<FetchResult.SourceBatch> batches) {
+    List<FetchResult.SourceBatch> decided =
+        cursor.vote.decideBatches(
+            batches,
+            replicas.countInSyncReplicas(cursor),
+            header -> markers.mayLackMarker(cursor, header));
+    if (decided.isEmpty()) {
+      if (cursor.vote.recordRejection(node.id())) {
+        cursor.failureCount++;
+      } else {
+        cursor.restartConfirmation();
+      }
+    }
+    return decided;
+  }
+
   private static void acceptLastBatch(Cursor cursor, Node node, HeaderProbe.LastBatch probe) {
     cursor.markLogVerified(node);
     cursor.completedProbes.add(Map.entry(node.id(), probe));

@@ -174,11 +174,16 @@ final class ReplicaSelector {
   }
 
   boolean hasSeveralReplicas(Cursor cursor) {
+    return countInSyncReplicas(cursor) > 1;
+  }
+
+  /** Returns 0 if the partition has no leader. */
+  int countInSyncReplicas(Cursor cursor) {
     return metadata
         .currentLeader(cursor.partition)
         .leader
-        .filter(node -> listReplicas(cursor, node).size() > 1)
-        .isPresent();
+        .map(node -> listReplicas(cursor, node).size())
+        .orElse(0);
   }
 
   boolean isFallbackReplica(Cursor cursor, Node node) {

@@ -11,7 +11,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that were built from a log after log compaction had removed parts of it. */
@@ -133,15 +136,86 @@ class CompactedReplicaTest {
     assertThat(fetchVisibleOffsets(createPositionAfter("0:a", 0))).contains(1L, 8L);
   }
 
-  /** The leader confirms the follower's batches 0 and 3, so batch C between them is skipped. */
-  @Test
-  @ExpectedFailure(value = "N683", message = "visible offsets")
-  void keepsACommittedBatchThatAStaleFollowerLacksWithinAResponse() throws IOException {
-    startBrokersWithStaleReplica(1);
+  /** All replicas have the batches 0 and 3, and only the stale one lacks batch C between them. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void keepsACommittedBatchThatAStaleFollowerLacksWithinAResponse(int staleBrokerId)
+      throws IOException {
+    startBrokersWithStaleReplica(staleBrokerId);
 
     assertThat(fetchVisibleOffsets(new SourcePosition("", 0, -1)))
         .as("visible offsets")
-        .contains(0L, 1L, 8L);
+        .containsExactly(0L, 1L, 8L);
+  }
+
+  @Test
+  @ExpectedFailure(value = "N683", message = "visible offsets")
+  void keepsACommittedBatchThatTwoStaleFollowersHaveRemoved() throws IOException {
+    startBroker(parseTransactions("0:a 1:C 3:commit 8:T 9:commit"));
+    startBroker(parseTransactions("0:a 3:commit 4:X 8:T 9:commit"));
+    startBroker(parseTransactions("0:a 3:commit 4:X 8:T 9:commit"));
+
+    assertThat(fetchVisibleOffsets(new SourcePosition("", 0, -1)))
+        .as("visible offsets")
+        .contains(1L);
+  }
+
+  @Test
+  void skipsAStaleLeadersBatchIfTheThirdReplicaIsUnreachable() throws IOException {
+    startBroker(parseTransactions("0:a 1:X 8:T 9:commit"));
+    startBroker(parseTransactions("0:a 8:T 9:commit"));
+    startBroker(parseTransactions("0:a 8:T 9:commit")).close();
+
+    assertThat(fetchVisibleOffsets(new SourcePosition("", 0, -1))).containsExactly(0L, 8L);
+  }
+
+  /**
+   * Offset 0 and the last transaction are in every log. Each offset from 1 to 4 is committed and
+   * current, or superseded; each replica has removed the superseded ones up to its own offset.
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void readsCurrentBatchesAndNoAbortedOneDespiteOneFaultyReplica(int seed) throws IOException {
+    var random = new Random(seed / 3 * 7919L);
+    int faultyBrokerId = seed % 3;
+    boolean isStale = seed / 3 % 3 != 0;
+    List<String> history = new ArrayList<>(List.of("0:a"));
+    List<Long> expectedOffsets = new ArrayList<>(List.of(0L, 8L));
+    for (int offset = 1; offset <= 4; offset++) {
+      history.add(offset + ":" + (char) ((random.nextBoolean() ? 'A' : 'a') + offset));
+      if (random.nextInt(3) > 0) {
+        expectedOffsets.add((long) offset);
+      }
+    }
+    for (int brokerId = 0; brokerId < 3; brokerId++) {
+      boolean isFaulty = brokerId == faultyBrokerId;
+      int cleanedOffset = random.nextInt(6);
+      List<String> log = new ArrayList<>();
+      for (int offset = 0; offset < history.size(); offset++) {
+        boolean isSuperseded = !expectedOffsets.contains((long) offset) && offset < cleanedOffset;
+        boolean isRemovedWrongly = offset > 0 && isFaulty && isStale && random.nextBoolean();
+        if (!isSuperseded && !isRemovedWrongly) {
+          log.add(history.get(offset));
+        }
+      }
+      if (isFaulty && !isStale) {
+        int index = random.nextInt(log.size());
+        int baseOffset = Character.digit(log.get(index).charAt(0), 10) ^ 1 << random.nextInt(3);
+        log.set(index, baseOffset + log.get(index).substring(1));
+      }
+      String end = isFaulty && isStale ? " 5:commit 6:X 8:T 9:commit" : " 5:commit 8:T 9:commit";
+      startBroker(parseTransactions(String.join(" ", log) + end)).maxBatchCount =
+          2 + random.nextInt(7);
+    }
+
+    assertThat(fetchVisibleOffsets(new SourcePosition("", 0, -1)))
+        .containsAll(expectedOffsets)
+        .doesNotContain(5L, 6L, 7L)
+        .doesNotHaveDuplicates();
+  }
+
+  private static IntStream listSeeds() {
+    return IntStream.range(0, 27);
   }
 
   /** The leader passes over batch X, whose base offset is corrupt. */

@@ -57,6 +57,7 @@ class HeaderConfirmationTest {
     HeaderConfirmation confirmation = new HeaderConfirmation();
     confirmation.confirmBatches(1, parseResponse("1:a"));
     assertThat(confirmation.confirmBatches(2, parseResponse("1:a"))).hasSize(1);
+    confirmation.replacePredecessor(parseResponse("1:a").getFirst().header());
     confirmation.clearResponses();
 
     // Log compaction removed offsets 2 to 4, and node 2 now has batch a at offset 3.

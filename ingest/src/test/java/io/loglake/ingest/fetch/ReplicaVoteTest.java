@@ -1,0 +1,72 @@
+package io.loglake.ingest.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.loglake.ingest.fetch.FetchResult.SourceBatch;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReplicaVoteTest {
+  private static final int BATCH_OFFSET_COUNT = 5;
+  private static final long UNMARKED_OFFSET = 10;
+
+  /** A batch is offset:recordCount or offset:aborted. The first response is the one to decide. */
+  @ParameterizedTest
+  @CsvSource({
+    "records that a majority has, 3, 0:5 5:2 | 0:5 5:5 | 0:5 5:5, 0",
+    "records that a majority lacks, 3, 0:5 5:2 | 0:5 5:2, 0 5",
+    "no second response for a rewritten batch, 3, 0:5 5:2, ''",
+    "more records than the majority, 3, 5:4 | 5:2 | 5:2, 5",
+    "removed on one replica and aborted on one, 3, 10:5 20:5 | 20:5 | 10:aborted 20:5, 20",
+    "a response that ends earlier abstains, 3, 0:5 10:5 20:5 | 0:5 20:5 | 0:5, 0",
+    "two replicas do not vote, 2, 10:5 20:5 | 20:5, 10 20",
+    "two of five are no majority, 5, 10:5 20:5 | 20:5 | 20:5, ''"
+  })
+  void returnsTheBatchesThatAMajorityAccepts(
+      String description, int replicaCount, String responses, String expectedOffsets) {
+    List<List<SourceBatch>> parsed =
+        Stream.of(responses.split(" \\| "))
+            .map(text -> Stream.of(text.split(" ")).map(ReplicaVoteTest::parseBatch).toList())
+            .toList();
+    var vote = new ReplicaVote();
+    for (int nodeId = 0; nodeId < parsed.size(); nodeId++) {
+      vote.recordResponse(nodeId, parsed.get(nodeId));
+    }
+
+    List<SourceBatch> decided =
+        vote.decideBatches(
+            parsed.getFirst(), replicaCount, header -> header.baseOffset() == UNMARKED_OFFSET);
+
+    assertThat(
+            decided.stream()
+                .filter(SourceBatch::isVisible)
+                .map(batch -> Long.toString(batch.header().baseOffset()))
+                .collect(Collectors.joining(" ")))
+        .as(description)
+        .isEqualTo(expectedOffsets);
+  }
+
+  private static SourceBatch parseBatch(String text) {
+    long baseOffset = Long.parseLong(text.substring(0, text.indexOf(':')));
+    boolean isAborted = text.endsWith("aborted");
+    int recordCount =
+        isAborted ? BATCH_OFFSET_COUNT : Integer.parseInt(text.substring(text.indexOf(':') + 1));
+    MemoryRecordsBuilder builder =
+        MemoryRecords.builder(
+            ByteBuffer.allocate(256), Compression.NONE, TimestampType.CREATE_TIME, baseOffset);
+    for (int index = BATCH_OFFSET_COUNT - recordCount; index < BATCH_OFFSET_COUNT; index++) {
+      builder.appendWithOffset(baseOffset + index, new SimpleRecord(new byte[1]));
+    }
+    MemoryRecords records = builder.build();
+    return new SourceBatch(records.firstBatch(), records.buffer(), !isAborted);
+  }
+}
