@@ -8,7 +8,9 @@ import io.loglake.core.table.Column;
 import io.loglake.core.type.TypeKind;
 import io.loglake.importer.ImportOptions.DecimalMark;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -61,6 +63,9 @@ final class CsvNumbers {
   /** The columns with a value that is a number only if the decimal mark is the point. */
   private final Set<Column> pointColumns = Sets.newIdentityHashSet();
 
+  /** Each column's count of values with a certain decimal point, less those with a comma. */
+  private final Map<Column, Long> pointMargins = new IdentityHashMap<>();
+
   CsvNumbers(
       InputFile file,
       char separator,
@@ -86,6 +91,9 @@ final class CsvNumbers {
     boolean hasShortFraction = text.length() - pointIndex < ".000".length();
     if (text.indexOf(',') < 0
         && (pointIndex < 0 || (hasShortFraction && pointColumns.contains(column)))) {
+      if (pointIndex >= 0 && Character.isDigit(text.charAt(text.length() - 1))) {
+        pointMargins.merge(column, 1L, Long::sum);
+      }
       return text;
     }
     boolean hasAmbiguousPoint = AMBIGUOUS_POINT_NUMBER.matcher(text).matches();
@@ -128,6 +136,12 @@ final class CsvNumbers {
   }
 
   private void validateAmbiguousPoint(Column column, String description) {
+    // A comma among a majority of decimal points is a mistyped value, not the file's decimal mark.
+    List<String> commaColumnNames =
+        commaColumns.stream()
+            .filter(other -> pointMargins.getOrDefault(other, 0L) <= 0)
+            .map(Column::name)
+            .toList();
     if (decimalMark == DecimalMark.COMMA) {
       if (commaColumns.isEmpty() && ambiguousCommaValues.isEmpty()) {
         throw file.createError(
@@ -138,11 +152,10 @@ final class CsvNumbers {
       throw file.createError(
           description
               + " may have a thousands separator, because the column has commas too; if so, pass --decimal-comma");
-    } else if (!commaColumns.isEmpty() && !pointColumns.contains(column)) {
+    } else if (!commaColumnNames.isEmpty() && !pointColumns.contains(column)) {
       throw file.createError(
-          "%s may have a thousands separator, because column %s has numbers that need --decimal-comma; if so, pass that flag"
-              .formatted(
-                  description, Collections.min(commaColumns.stream().map(Column::name).toList())));
+          "%s may have a thousands separator, because column %s has numbers that need --decimal-comma; if so, pass that flag, else correct the values of that column"
+              .formatted(description, Collections.min(commaColumnNames)));
     } else if (decimalMark == null && isSemicolonSeparated && pointColumns.isEmpty()) {
       throw file.createError(
           description
@@ -167,9 +180,11 @@ final class CsvNumbers {
               + " has a decimal point or commas between thousands, which contradicts --decimal-comma");
     }
     pointColumns.add(column);
+    pointMargins.merge(column, 1L, Long::sum);
   }
 
   private void addCommaValue(Column column, String cell, long lineNumber) {
+    pointMargins.merge(column, -1L, Long::sum);
     if (commaColumns.add(column)) {
       String problem =
           describeCell(column, cell, lineNumber)

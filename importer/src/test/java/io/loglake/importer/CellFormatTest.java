@@ -200,6 +200,7 @@ class CellFormatTest {
         "id;amount/12,00;980/2;1.250 | column id has numbers that need --decimal-comma",
         "id;amount/1;1.250/2.000.000;980 | column id has numbers that need --decimal-comma",
         "id\tamount/12,00\t980/2\t1.250 | column id has numbers that need --decimal-comma",
+        "id;amount/12,00;980/13,00;5/1.0;1.250 | else correct the values of that column",
         "id;amount/1;1.250/2;12.500 | else pass --decimal-point",
         "id;amount/1;980/2;1.250 | else pass --decimal-point"
       })
@@ -218,6 +219,7 @@ class CellFormatTest {
         "id,amount/1,980/2,1.250 | | [980.0, 1.25]",
         "id\tamount/1\t980/2\t1.250 | | [980.0, 1.25]",
         "id,amount/1,980.000/2,1.250 | | [980.0, 1.25]",
+        "id,amount/1.0,1.255/\"3,5\",12.125/3.0,2.500 | | [1.255, 2.5]",
         "id;amount/1;0.125/2;1.250 | | [0.125, 1.25]",
         "id;amount/1.0;980/2;1.250 | | [980.0, 1.25]"
       })
