@@ -120,7 +120,9 @@ public final class SegmentCache implements AutoCloseable {
     // The nodes of a cluster reload their columns at different times.
     lastErasureMillis =
         clock.millis() - ThreadLocalRandom.current().nextLong(erasureIntervalMillis + 1);
-    checkpointer = new CacheCheckpointer(node.dataDirectory().resolve("blocks.manifest"), clock);
+    checkpointer =
+        new CacheCheckpointer(
+            node.dataDirectory().resolve("blocks.manifest"), node.heapBytes(), clock);
     BlockCache.Limits limits = computeLimits(node);
     blocks =
         new BlockCache(

@@ -30,7 +30,11 @@ public final class CacheCheckpointer {
   /** How long the files of an earlier process wait for their table to be opened. */
   private static final long RESTORE_TIMEOUT_MILLIS = 60_000;
 
+  /** A manifest must fit one array. */
+  private static final long MAX_MANIFEST_BYTES = 1 << 30;
+
   private final ManifestFile manifestFile;
+  private final long maxDictionaryBytes;
   private final Clock clock;
   private final long startMillis;
   private final Map<Long, TableManifest> restorableTables = new ConcurrentHashMap<>();
@@ -40,9 +44,12 @@ public final class CacheCheckpointer {
   private Set<String> lastFileNames = Set.of();
   private Map<Long, Long> lastErasedVersions;
 
-  public CacheCheckpointer(Path manifestPath, Clock clock) {
+  public CacheCheckpointer(Path manifestPath, long heapBytes, Clock clock) {
     this.clock = clock;
-    manifestFile = new ManifestFile(manifestPath);
+    // Encoding or decoding a manifest takes up to four times its size in the heap.
+    long maxManifestBytes = Math.min(heapBytes / 8, MAX_MANIFEST_BYTES);
+    maxDictionaryBytes = maxManifestBytes / 3;
+    manifestFile = new ManifestFile(manifestPath, maxManifestBytes);
     startMillis = clock.millis();
     lastManifestMillis = startMillis;
     manifestFile.readTables().forEach(table -> restorableTables.put(table.tableId(), table));
@@ -101,12 +108,13 @@ public final class CacheCheckpointer {
 
   private void writeManifest(Collection<TableCache> tables) {
     lastManifestMillis = clock.millis();
+    ManifestBudget budget = new ManifestBudget(maxDictionaryBytes);
     List<TableManifest> manifests =
         Stream.concat(
-                restorableTables.values().stream(),
+                restorableTables.values().stream().map(table -> table.limitDictionaries(budget)),
                 tables.stream()
                     .filter(table -> !table.getShards().isEmpty())
-                    .map(TableManifest::describeTable))
+                    .map(table -> TableManifest.describeTable(table, budget)))
             .toList();
     Set<String> fileNames = listFileNames(manifests);
     Map<Long, Long> erasedVersions = listErasedVersions(manifests);

@@ -30,15 +30,25 @@ final class ManifestFile {
   private static final int LAYOUT_VERSION = 7;
 
   private final Path path;
+  private final long maxReadBytes;
 
   private record Content(List<TableManifest> tables) {}
 
-  ManifestFile(Path path) {
+  ManifestFile(Path path, long maxReadBytes) {
     this.path = path;
+    this.maxReadBytes = maxReadBytes;
   }
 
   List<TableManifest> readTables() {
     try {
+      if (Files.size(path) > maxReadBytes) {
+        LOGGER.warn(
+            "Discarding a disk cache whose manifest is too large for the heap: path={}, maxBytes={}",
+            path,
+            maxReadBytes);
+        Files.delete(path);
+        return List.of();
+      }
       ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(path));
       if (file.remaining() >= HEADER_BYTES && file.getInt() == LAYOUT_VERSION) {
         byte[] json = Arrays.copyOfRange(file.array(), HEADER_BYTES, file.limit());

@@ -1,5 +1,6 @@
 package io.loglake.cache.checkpoint;
 
+import com.google.common.collect.Iterables;
 import io.loglake.cache.DictionaryLease;
 import io.loglake.cache.TableCache;
 import io.loglake.cache.block.BlockCache;
@@ -48,16 +49,16 @@ record TableManifest(
       Map<Structure, StoredBlock> structures,
       Map<Integer, StoredBlock> columns) {}
 
-  static TableManifest describeTable(TableCache table) {
+  static TableManifest describeTable(TableCache table, ManifestBudget budget) {
     // Read first, so that the dictionaries are at least this new.
     long erasedVersion = table.getErasedVersion();
     try (DictionaryLease dictionaries = table.leaseDictionaries()) {
-      return describeTable(table, erasedVersion, dictionaries.getCodecs());
+      return describeTable(table, erasedVersion, dictionaries.getCodecs(), budget);
     }
   }
 
   private static TableManifest describeTable(
-      TableCache table, long erasedVersion, TableCodecs.Generation codecs) {
+      TableCache table, long erasedVersion, TableCodecs.Generation codecs, ManifestBudget budget) {
     List<StoredSet> sets = new ArrayList<>();
     for (ShardCache shard : table.getShards().values()) {
       for (FileSet set : shard.listCompactedSets()) {
@@ -74,20 +75,43 @@ record TableManifest(
     }
     // Dictionaries only grow, so copies taken after the list of blocks have all their codes.
     List<Column> columnsInUse = table.getColumnUsage().getColumnsInUse(table.getClock().millis());
+    List<Column> columns = table.getSchema().columns();
+    Map<Column, List<StoredDictionary>> dictionariesByColumn = new HashMap<>();
+    // The columns in use are charged to the budget first.
+    for (Column column : Iterables.concat(columnsInUse, columns)) {
+      dictionariesByColumn.computeIfAbsent(
+          column,
+          _ ->
+              budget.admitDictionaries(
+                  codecs.findCodec(column).map(TableManifest::copyDictionaries).orElse(List.of())));
+    }
     return new TableManifest(
         table.getLatest().getDefinition().tableId(),
         erasedVersion,
         sets,
-        table.getSchema().columns().stream()
+        columns.stream()
             .map(
                 column ->
                     new StoredColumn(
                         column,
                         columnsInUse.contains(column),
-                        codecs
-                            .findCodec(column)
-                            .map(TableManifest::copyDictionaries)
-                            .orElse(List.of())))
+                        dictionariesByColumn.getOrDefault(column, List.of())))
+            .toList());
+  }
+
+  /** Returns a copy without the dictionaries that exceed {@code budget}. */
+  TableManifest limitDictionaries(ManifestBudget budget) {
+    return new TableManifest(
+        tableId,
+        erasedVersion,
+        sets,
+        columns.stream()
+            .map(
+                stored ->
+                    new StoredColumn(
+                        stored.column,
+                        stored.isInUse,
+                        budget.admitDictionaries(stored.dictionaries)))
             .toList());
   }
 

@@ -29,6 +29,11 @@ public record StoredDictionary(long[] numbers, byte[] text, int[] textOffsets, l
             ((LongVector) values).values(), new byte[0], new int[0], dictionary.getRowCount());
   }
 
+  /** Returns an upper bound for the arrays as JSON: base64 text and comma-separated decimals. */
+  public long estimateJsonBytes() {
+    return 4L * Math.ceilDiv(text.length, 3) + 8L * textOffsets.length + 21L * numbers.length;
+  }
+
   /**
    * Fills the empty {@code dictionary}, so that each value has its former code. Returns false if
    * the node's budget has no capacity for all values.

@@ -15,11 +15,11 @@ class ManifestFileTest {
   void discardsAManifestOfTheFirstBlockLayout(@TempDir Path directory) throws IOException {
     Path path = directory.resolve("blocks.manifest");
     List<TableManifest> tables = List.of(new TableManifest(7, 0, List.of(), List.of()));
-    new ManifestFile(path).writeTables(tables);
-    assertThat(new ManifestFile(path).readTables()).isEqualTo(tables);
+    new ManifestFile(path, 1 << 20).writeTables(tables);
+    assertThat(new ManifestFile(path, 1 << 20).readTables()).isEqualTo(tables);
 
     Files.write(path, ByteBuffer.wrap(Files.readAllBytes(path)).putInt(0, 1).array());
 
-    assertThat(new ManifestFile(path).readTables()).isEmpty();
+    assertThat(new ManifestFile(path, 1 << 20).readTables()).isEmpty();
   }
 }
