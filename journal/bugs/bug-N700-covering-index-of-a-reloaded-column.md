@@ -16,3 +16,4 @@ Adding the layout to the names of the index's parts would have left each new kin
 **Cost.** Query nodes start cold once. Columns with over 256 values and runs in that range are now flat, which takes more memory; that was not measured.
 
 **Retest** (independent model tester, scans). The finder's script passes twice, and fails on the code before. The second form was not reproduced.
+Another tester saw the earlier disk cache discarded cleanly, and found N790 by reading the other indexes.

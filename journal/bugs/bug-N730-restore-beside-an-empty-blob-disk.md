@@ -12,3 +12,5 @@
 **Test.** `RolledBackMachineTest.restoresItsOwnStateOnlyBesideTheBlobDisksFromBeforeTheSuspension`.
 
 **Cost.** If one of three disks is really lost in that state, the restore needs `--backup`, as the manual already says.
+
+**Retest** (independent model tester, cache and restore). The plain restore is refused, and names `--backup` and the node. With the original disk back, it returns both rows.

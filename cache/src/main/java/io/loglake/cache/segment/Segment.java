@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of one shard in a fixed list of files, or a fixed part of one large file, in {@link
  * RowOrder}. Its blocks are loaded on demand and evicted independently; each load gives the same
- * runs and entries, although codes may become wider.
+ * values, and a coded column the same entries. Widths and the layout of other numbers may differ.
  */
 public final class Segment {
 

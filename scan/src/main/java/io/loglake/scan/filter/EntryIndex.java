@@ -21,14 +21,22 @@ public final class EntryIndex {
   private final PackedArray entries;
   private final int entryCount;
 
-  /** A column that is loaded again may gain or lose its codes, and change its layout with them. */
-  private record IndexName(int fieldId, boolean isSparse, int entryCount)
+  /**
+   * A column that is loaded again may have another layout: it may gain or lose its codes, and its
+   * base and width depend on the rows of other stripes in the same pages.
+   */
+  private record IndexName(int fieldId, boolean isSparse, int entryCount, long base, int bits)
       implements BlockKey.Index {}
 
   public EntryIndex(SegmentReader reader, int fieldId, FixedColumn column) {
     this(
         reader.getDerivedBlock(
-            new IndexName(fieldId, column.isSparse(), column.getEntryCount()),
+            new IndexName(
+                fieldId,
+                column.isSparse(),
+                column.getEntryCount(),
+                column.getBase(),
+                column.getEntries().bits()),
             () -> buildBlock(reader.getRuns(), column)),
         column);
   }
