@@ -13,3 +13,5 @@
 **Cost.** After such a restore, a column of the wrong type rejects replayed records, as it would new ones. If the newer backups were deleted before the restore, the refusal stays.
 
 **Retest** (independent model tester, source topics). An older backup allows column changes, with right values. A later restore of the newest refuses them again.
+
+The fix broke `RestoreScenario`, which expected the refusal. It now expects it after a restore of the newest backup. The first rewrite could no longer detect a reused field id; a tester saw that, and it queries the first added column again.

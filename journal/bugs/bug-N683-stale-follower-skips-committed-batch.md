@@ -24,3 +24,5 @@ Two stale replicas of three outvote the intact one, even if it leads. Its commit
 
 **Test.** `CompactedReplicaTest.keepsACommittedBatchThatAStaleFollowerLacksWithinAResponse`, the generated `readsCurrentBatchesAndNoAbortedOneDespiteOneFaultyReplica`, and `ReplicaVoteTest`.
 `keepsACommittedBatchThatTwoStaleFollowersHaveRemoved` is expected to fail.
+
+**Retest** (independent model tester, replica vote). One to five replicas at different stages of compaction, a paused follower and restarts gave no loss, aborted row or lasting stall without a stale replica. Backlogs took two to four times as long, in single runs, and false `stalled` reports were more frequent. A stale last replica lost records ([N810](bug-N810-vote-on-record-counts.md)).

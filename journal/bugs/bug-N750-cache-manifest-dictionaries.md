@@ -12,3 +12,5 @@ As before, blocks with codes are restored only with their dictionaries. A starti
 **Test.** `DictionaryBudgetTest`: `omitsDictionariesThatExceedTheManifestBudget`, `discardsAManifestThatIsTooLargeForTheHeap`.
 
 **Cost.** After a restart, the columns beyond the budget are fetched again; tables are charged in no particular order. A node with an oversized manifest starts cold once.
+
+**Retest** (independent model tester, cache). 1,767 answers across five restarts past the budget equaled a model. An oversized manifest is discarded.

@@ -13,3 +13,5 @@
 **Test.** `CellFormatTest`: `readsAPointBeforeThreeDigits`, `refusesAPointThatMaySeparateThousands`.
 
 **Limit.** A column with at least as many decimal commas as points must still be corrected first.
+
+**Retest** (independent model tester, import). The original file and one of 200,000 rows load. Two remainders are in [N830 and N831](bug-N830-decimal-marks-remainders.md).

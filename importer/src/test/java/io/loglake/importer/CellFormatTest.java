@@ -13,6 +13,7 @@ import io.loglake.importer.ImportOptions.DateOrder;
 import io.loglake.importer.ImportOptions.DecimalMark;
 import io.loglake.importer.ImportOptions.Format;
 import io.loglake.ingest.json.RecordConverter;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -266,6 +267,23 @@ class CellFormatTest {
   void doesNotSkipARowWithSpreadsheetValuesAsATitle() {
     assertThatThrownBy(() -> readColumn("day", "8/3/2026;12,480.75\nday;amount\n8/23/2026;1\n"))
         .hasMessageContaining("line 1 may be a row");
+  }
+
+  @Test
+  @ExpectedFailure(value = "N830", message = "Expecting code to raise a throwable")
+  void refusesAThousandsPointInAnExportAfterOneWithDecimalPoints() {
+    String text = "id;amount/1.0;2/2.0;3/3.0;4/id;amount/12,00;980/20;1.250".replace('/', '\n');
+
+    assertThatThrownBy(() -> readColumn("amount", text))
+        .hasMessageContaining("1.250 in column amount");
+  }
+
+  @Test
+  @ExpectedFailure(value = "N831", message = "pass --decimal-comma")
+  void rejectsOnlyAMistypedCommaInAColumnWithThreeDecimalPlaces() throws IOException {
+    String text = "id,amount/1,1.255/2,\"12,5\"/3,0.125/4,3.5/5,7.25".replace('/', '\n');
+
+    assertThat(readColumn("amount", text)).containsExactly(1.255, 0.125, 3.5, 7.25);
   }
 
   private List<Object> readAmounts(String cells) throws IOException {

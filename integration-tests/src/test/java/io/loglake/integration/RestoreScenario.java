@@ -89,7 +89,7 @@ final class RestoreScenario {
       Futures.await(store.writeObject(copyPath, oldBackup));
       tool.getCatalog().restoreBackup(copyPath);
       // The replay of an older backup may need the columns that its restore has undone.
-      cluster.execute("ALTER TABLE orders ADD COLUMN note TEXT");
+      cluster.execute("ALTER TABLE orders ADD COLUMN discount BIGINT");
       assertThatThrownBy(() -> cluster.execute("DELETE FROM orders WHERE id < 500"))
           .hasMessageContaining("may lack rows");
       cluster.getLocalCluster().startNodes(List.of("writer-1"));
@@ -103,6 +103,8 @@ final class RestoreScenario {
 
       cluster.execute(addPrice);
       // The cached values of quantity would match 500 rows.
+      assertThat(cluster.queryRows("SELECT count(*) FROM orders WHERE discount >= 500"))
+          .containsExactly("0");
       assertThat(cluster.queryRows("SELECT count(*) FROM orders WHERE price >= 500"))
           .containsExactly("0");
       produceOrders(cluster);

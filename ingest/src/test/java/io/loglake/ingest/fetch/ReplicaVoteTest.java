@@ -3,15 +3,18 @@ package io.loglake.ingest.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.ingest.fetch.FetchResult.SourceBatch;
+import io.loglake.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -55,18 +58,37 @@ class ReplicaVoteTest {
         .isEqualTo(expectedOffsets);
   }
 
+  @Test
+  @ExpectedFailure(value = "N810", message = "accepted batches")
+  void rejectsAVersionThatLacksARecordOfTheMajority() {
+    List<SourceBatch> staleBatches = List.of(createBatch(0, IntStream.of(2, 3, 4), true));
+    var vote = new ReplicaVote();
+    vote.recordResponse(0, List.of(createBatch(0, IntStream.of(0, 4), true)));
+    vote.recordResponse(1, List.of(createBatch(0, IntStream.of(0, 4), true)));
+    vote.recordResponse(2, staleBatches);
+
+    assertThat(vote.decideBatches(staleBatches, 3, _ -> false)).as("accepted batches").isEmpty();
+  }
+
   private static SourceBatch parseBatch(String text) {
     long baseOffset = Long.parseLong(text.substring(0, text.indexOf(':')));
     boolean isAborted = text.endsWith("aborted");
     int recordCount =
         isAborted ? BATCH_OFFSET_COUNT : Integer.parseInt(text.substring(text.indexOf(':') + 1));
+    return createBatch(
+        baseOffset,
+        IntStream.range(BATCH_OFFSET_COUNT - recordCount, BATCH_OFFSET_COUNT),
+        !isAborted);
+  }
+
+  private static SourceBatch createBatch(
+      long baseOffset, IntStream offsetDeltas, boolean isVisible) {
     MemoryRecordsBuilder builder =
         MemoryRecords.builder(
             ByteBuffer.allocate(256), Compression.NONE, TimestampType.CREATE_TIME, baseOffset);
-    for (int index = BATCH_OFFSET_COUNT - recordCount; index < BATCH_OFFSET_COUNT; index++) {
-      builder.appendWithOffset(baseOffset + index, new SimpleRecord(new byte[1]));
-    }
+    offsetDeltas.forEach(
+        delta -> builder.appendWithOffset(baseOffset + delta, new SimpleRecord(new byte[1])));
     MemoryRecords records = builder.build();
-    return new SourceBatch(records.firstBatch(), records.buffer(), !isAborted);
+    return new SourceBatch(records.firstBatch(), records.buffer(), isVisible);
   }
 }
