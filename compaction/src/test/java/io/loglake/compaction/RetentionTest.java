@@ -19,6 +19,7 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.Vectors;
+import io.loglake.testing.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -81,6 +82,31 @@ class RetentionTest {
       harness.runJobs(Duration.ZERO);
 
       assertThat(harness.listFiles()).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "N820", message = "Expected size: 1 but was: 2")
+  void dropsAWholeDayWhileAMergeHoldsSomeOfItsLevel0Files() {
+    try (CompactionHarness harness = new CompactionHarness(Map.of())) {
+      harness.appendRows(100, NOW_MILLIS - 10 * DAY_MILLIS);
+      harness.appendRows(100, NOW_MILLIS - 10 * DAY_MILLIS);
+      CompletableFuture<Void> gate = new CompletableFuture<>();
+      harness.network = (_, call) -> gate.thenCompose(_ -> call.get());
+      harness.startJobs(Duration.ZERO);
+      harness.startJobs(Duration.ofMinutes(10));
+      CompactionHarness.waitUntil(() -> !harness.callCounts.isEmpty());
+      harness.appendRows(100, NOW_MILLIS - 10 * DAY_MILLIS);
+      harness.catalog.setTableOptions("events", Map.of("retention", "3d"));
+
+      harness.startJobs(Duration.ofSeconds(1));
+      gate.complete(null);
+      harness.runUntilIdle();
+
+      assertThat(harness.listFiles()).isEmpty();
+      assertThat(harness.catalog.listSnapshots())
+          .filteredOn(snapshot -> snapshot.operation() == TableChange.Operation.RETENTION)
+          .hasSize(1);
     }
   }
 
