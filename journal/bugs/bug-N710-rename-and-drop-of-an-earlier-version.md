@@ -15,3 +15,6 @@ unless their own drop ended at the same offsets or later. The key stays when a t
 
 **Open (N695).** If a new `c` was dropped or renamed since, a new `c_old` still reads the dropped rows: `TableHistoryTest.refusesTheLastNameAfterTheFormerNameIsDroppedAgain`. A fix needs a new property under the last name.
 If the earlier version created that `c`, it deleted the rename key, and no stored value names `c_old`, so no fix exists.
+
+**Retest** (independent model tester, clock). The reproduction passes. 22 histories showed needless refusals ([N802](bug-N802-ordinary-histories-need-kafka-start.md)) and one wrong start, a variant of N695:
+a transaction of the earlier version swaps `c` and drops `c_old`, and after the swapped-in `c` is dropped, a new `c_old` reads the dropped rows.

@@ -14,3 +14,6 @@ A majority of answers would not do: two slow clocks and a right one are a majori
 
 **Cost.** Until the confirmation, the first log entry after a change of the nodes can wait up to 4 s, and a commit time from a fast clock stays the lower bound, which delays retention.
 Hosts are counted by name, so aliases can delay the confirmation. While most of the running hosts are slow after a restart, the error is still up to the time since the latest commit; no better clock exists then.
+
+**Retest** (independent model tester, clock). The reproduction keeps 12 of 12 rows. Paused, cut, slow, fast, joining and leaving hosts caused no loss and no error, and the slowest `INSERT` took 3.8 s.
+The fix is incomplete with over six hosts ([N800](bug-N800-slow-majority-of-a-sample.md)) and after a stop longer than the retention ([N801](bug-N801-slow-clocks-after-a-long-stop.md)).

@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.rpc.RpcClient;
+import io.loglake.testing.ExpectedFailure;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PeerClocksTest {
@@ -235,6 +237,40 @@ class PeerClocksTest {
     try (ClusterClock clock =
         createClusterClock(createHosts(100, 100, 100, NO_ANSWER, NO_ANSWER), 900_000)) {
       assertThat(clock.millis()).isEqualTo(100);
+    }
+  }
+
+  /** The samples are random, and 10 of 56 contain all three slow peers. */
+  @Test
+  @ExpectedFailure(value = "N800", message = "Time with four slow hosts of nine", isRace = true)
+  void clusterClockOutvotesASlowMinorityOfNineHosts() {
+    Map<String, Long> millisByAddress =
+        createHosts(LongStream.generate(() -> 900_000).limit(9).toArray());
+    try (ClusterClock clock = createClusterClock(millisByAddress)) {
+      clock.updateOffset();
+      millisByAddress.putAll(createHosts(0, 0, 0, 0));
+
+      for (int sampleIndex = 0; sampleIndex < 200; sampleIndex++) {
+        clock.updateOffset();
+        assertThat(clock.millis()).as("Time with four slow hosts of nine").isEqualTo(900_000);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "N801", message = "Age of the new commit")
+  void clusterClockDoesNotBackdateACommitAfterAStopLongerThanTheRetention() {
+    long retentionMillis = 60_000;
+    Map<String, Long> millisByAddress = createHosts(0, 0, NO_ANSWER, NO_ANSWER, NO_ANSWER);
+    try (ClusterClock clock = createClusterClock(millisByAddress, 800_000)) {
+      long commitMillis = clock.millis();
+
+      millisByAddress.putAll(createHosts(900_000, 900_000, 900_000, 900_000, 900_000));
+      clock.updateOffset();
+
+      assertThat(clock.millis() - commitMillis)
+          .as("Age of the new commit")
+          .isLessThan(retentionMillis);
     }
   }
 

@@ -203,6 +203,21 @@ class TableHistoryTest {
   }
 
   @Test
+  @ExpectedFailure(value = "N802", message = "needs the option kafka_start")
+  void startsAfterADropOfAnEarlierVersionAndARenameOfATableWithKafkaStart() {
+    cluster.createTable("ordinary", 1);
+    cluster.produceIds("ordinary", 1, 0, 4);
+    storeDropOfEarlierVersion("ordinary");
+    cluster.catalog.dropTable("ordinary");
+    createTableAtEarliest("ordinary", "ordinary");
+    commitStatements(List.of(new Rename("ordinary", "moved")));
+
+    commitStatements(List.of(new Create("ordinary", "ordinary")));
+
+    assertThat(readStartOffset("ordinary")).isEqualTo(3);
+  }
+
+  @Test
   void startsAfterADropOfAnEarlierVersion() {
     cluster.createTable("upgraded", 1);
     cluster.produceIds("upgraded", 1, 0, 4);
