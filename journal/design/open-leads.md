@@ -30,6 +30,9 @@ These were seen once or only read. None has a test.
 | SQL | `nullif('40000', 1::smallint)` answers, and some statements with `LIMIT 0 OFFSET n` fail, probably both unlike PostgreSQL. With 60 concurrent readers, `system.queries` omits healthy nodes that miss its 3 s. |
 | Query | Above 32 MiB, `StreamedColumn.releasePages` resets a window to 128 rows, which may slow scans of many files. On an overloaded S3 server, scans took up to 240 s. |
 | Clients | pyiceberg's `i != 4` returns NULL rows of an added column, unlike Spark and SQL. Importing a JSON array rewrites the whitespace and escapes of nested text. Duplicate keys count toward a record's 40 MiB of `PATH` copies. |
+| Ingest | Healthy compacted topics briefly report `stalled` with "The transaction index is corrupt". An in-sync third replica whose reads hang could cost each vote three timeouts of 10 s. `RESUME INGEST` failed with `58030` beside other DDL. |
+| Catalog | A restored catalog counts only the hosts that have registered again, so two slow clocks could confirm each other. |
+| Cache | The manifest's block list has no budget; past an eighth of the heap, every start would be cold. |
 | Local cluster | A paused node escapes the version check. After the TLS files move, a partial `cluster start --set` fails on the old paths. |
 
 ## Changed tests
