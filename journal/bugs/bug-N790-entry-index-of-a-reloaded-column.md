@@ -12,3 +12,5 @@ The `EntryIndex` of a sparse column copies those offsets, and survived the colum
 **Test.** `EntryIndexTest`.
 
 **Cost.** The index is built again when a column returns with another base or width.
+
+**Retest** (independent model tester, cache). The original case, and a plain `sum` of a stored column of a merged segment, are wrong on a6341b34 and right with the fix. A change of only the width was not reproduced. By reading, no other cached block depends on a number column's encoding.

@@ -32,7 +32,7 @@ These were seen once or only read. None has a test.
 | Clients | pyiceberg's `i != 4` returns NULL rows of an added column, unlike Spark and SQL. Importing a JSON array rewrites the whitespace and escapes of nested text. Duplicate keys count toward a record's 40 MiB of `PATH` copies. |
 | Ingest | Healthy compacted topics briefly report `stalled` with "The transaction index is corrupt". An in-sync third replica whose reads hang could cost each vote three timeouts of 10 s. `RESUME INGEST` failed with `58030` beside other DDL. |
 | Catalog | A restored catalog counts only the hosts that have registered again, so two slow clocks could confirm each other. |
-| Cache | The manifest's block list has no budget; past an eighth of the heap, every start would be cold. |
+| Cache | The manifest's block list has no budget; past an eighth of the heap, every start would be cold. `SegmentReader.buildBlock` may overwrite, and so leak, a derived block that a miss within its builder loaded. |
 | Local cluster | A paused node escapes the version check. After the TLS files move, a partial `cluster start --set` fails on the old paths. |
 
 ## Changed tests
