@@ -14,4 +14,4 @@
 
 **Limit.** A column with at least as many decimal commas as points must still be corrected first.
 
-**Retest** (independent model tester, import). The original file and one of 200,000 rows load. Two remainders are in [N830 and N831](bug-N830-decimal-marks-remainders.md).
+**Retest** (independent model tester, import). The original file and one of 200,000 rows load. Two remainders were fixed as [N830 and N831](bug-N830-decimal-marks-remainders.md).

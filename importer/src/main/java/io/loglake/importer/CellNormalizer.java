@@ -24,6 +24,11 @@ final class CellNormalizer {
     };
   }
 
+  /** Must be called at each header but the first. */
+  void finishExport() {
+    numbers.finishExport();
+  }
+
   /** Must be called after the last row. Fails if the reading of an earlier cell is in doubt. */
   void validateColumns() {
     numbers.validateColumns();

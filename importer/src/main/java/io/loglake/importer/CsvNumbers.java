@@ -66,6 +66,14 @@ final class CsvNumbers {
   /** Each column's count of values with a certain decimal point, less those with a comma. */
   private final Map<Column, Long> pointMargins = new IdentityHashMap<>();
 
+  /** The columns whose latest certain decimal mark is a comma. */
+  private final Set<Column> lastCommaColumns = Sets.newIdentityHashSet();
+
+  /** The columns with two successive decimal commas, or with points between thousands. */
+  private final Set<Column> systematicCommaColumns = Sets.newIdentityHashSet();
+
+  private final MixedDecimalMarkDetector mixedMarkDetector;
+
   CsvNumbers(
       InputFile file,
       char separator,
@@ -75,6 +83,7 @@ final class CsvNumbers {
     this.file = file;
     this.decimalMark = decimalMark;
     this.warningConsumer = warningConsumer;
+    mixedMarkDetector = new MixedDecimalMarkDetector(file);
   }
 
   /** Returns text that is not a number unchanged. */
@@ -92,7 +101,7 @@ final class CsvNumbers {
     if (text.indexOf(',') < 0
         && (pointIndex < 0 || (hasShortFraction && pointColumns.contains(column)))) {
       if (pointIndex >= 0 && Character.isDigit(text.charAt(text.length() - 1))) {
-        pointMargins.merge(column, 1L, Long::sum);
+        addPointValue(column, cell, lineNumber);
       }
       return text;
     }
@@ -106,10 +115,12 @@ final class CsvNumbers {
       }
     } else if (isCommaGrouped) {
       ambiguousCommaValues.computeIfAbsent(column, _ -> describeCell(column, cell, lineNumber));
+      mixedMarkDetector.addAmbiguousValue(column, cell, lineNumber);
     } else if (!hasAmbiguousPoint) {
       addCommaValue(column, cell, lineNumber);
     } else if (kind != TypeKind.INTEGER && kind != TypeKind.BIGINT) {
       ambiguousPointValues.computeIfAbsent(column, _ -> describeCell(column, cell, lineNumber));
+      mixedMarkDetector.addAmbiguousValue(column, cell, lineNumber);
     } else if (decimalMark == null && text.endsWith(".000")) {
       throw file.createError(
           describeCell(column, cell, lineNumber)
@@ -119,6 +130,10 @@ final class CsvNumbers {
       return isCommaNumber ? convertCommaNumber(text) : cell;
     }
     return isCommaGrouped ? text.replace(",", "") : text;
+  }
+
+  void finishExport() {
+    mixedMarkDetector.finishExport();
   }
 
   /** Fails if the rest of the file does not support the reading of 1.250 or of 7,250. */
@@ -133,6 +148,9 @@ final class CsvNumbers {
           }
         });
     ambiguousPointValues.forEach(this::validateAmbiguousPoint);
+    if (decimalMark == null) {
+      mixedMarkDetector.finishFile();
+    }
   }
 
   private void validateAmbiguousPoint(Column column, String description) {
@@ -148,10 +166,11 @@ final class CsvNumbers {
             description
                 + " may have a decimal point, because the file has no decimal comma; pass --decimal-point instead of --decimal-comma, or remove the thousands separators");
       }
-    } else if (commaColumns.contains(column)) {
+    } else if (commaColumnNames.contains(column.name())
+        || systematicCommaColumns.contains(column)) {
       throw file.createError(
           description
-              + " may have a thousands separator, because the column has commas too; if so, pass --decimal-comma");
+              + " may have a thousands separator, because the column has commas too; if so, pass --decimal-comma, else correct the values with a comma");
     } else if (!commaColumnNames.isEmpty() && !pointColumns.contains(column)) {
       throw file.createError(
           "%s may have a thousands separator, because column %s has numbers that need --decimal-comma; if so, pass that flag, else correct the values of that column"
@@ -181,10 +200,16 @@ final class CsvNumbers {
     }
     pointColumns.add(column);
     pointMargins.merge(column, 1L, Long::sum);
+    lastCommaColumns.remove(column);
+    mixedMarkDetector.addPointValue(column, lineNumber);
   }
 
   private void addCommaValue(Column column, String cell, long lineNumber) {
     pointMargins.merge(column, -1L, Long::sum);
+    if (!lastCommaColumns.add(column) || cell.contains(".")) {
+      systematicCommaColumns.add(column);
+    }
+    mixedMarkDetector.addCommaValue(column, cell, lineNumber);
     if (commaColumns.add(column)) {
       String problem =
           describeCell(column, cell, lineNumber)

@@ -142,6 +142,7 @@ final class CsvReader {
           concatenationChecker.addHeader(lineNumber);
           shiftDetector.finishExport();
           rowNameDetector.finishExport();
+          normalizer.finishExport();
           header = next;
           previousCellCount = 0;
         } else {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.catalog.state.LocalCatalog;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
@@ -13,7 +14,6 @@ import io.loglake.importer.ImportOptions.DateOrder;
 import io.loglake.importer.ImportOptions.DecimalMark;
 import io.loglake.importer.ImportOptions.Format;
 import io.loglake.ingest.json.RecordConverter;
-import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -23,6 +23,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -270,7 +271,6 @@ class CellFormatTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N830", message = "Expecting code to raise a throwable")
   void refusesAThousandsPointInAnExportAfterOneWithDecimalPoints() {
     String text = "id;amount/1.0;2/2.0;3/3.0;4/id;amount/12,00;980/20;1.250".replace('/', '\n');
 
@@ -279,11 +279,94 @@ class CellFormatTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N831", message = "pass --decimal-comma")
   void rejectsOnlyAMistypedCommaInAColumnWithThreeDecimalPlaces() throws IOException {
     String text = "id,amount/1,1.255/2,\"12,5\"/3,0.125/4,3.5/5,7.25".replace('/', '\n');
 
     assertThat(readColumn("amount", text)).containsExactly(1.255, 0.125, 3.5, 7.25);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1.0;2.5/2.0;3.5/id;amount/12,00;980/20;1.250",
+        "1.0;2.5/2.0;3.5/amount;id/980;12,00/7,250;20",
+        "1;2.5/2;3.5/3;4.5/id;amount/4;12,5/5;1.250",
+        "4;12,5/5;1.250/id;amount/1;2.5/2;3.5/3;4.5",
+        "1;2.5/2;3.5/3;4.5/id;amount/4;12,5/id;amount/5;1.250",
+        "5;1.250/id;amount/1;2.5/2;3.5/3;4.5/id;amount/4;12,5",
+        "1.0;2.5/2.0;3.5/3.0;4/12,00;980/20;1.250/13,00;5",
+        "1.0;2.5/2.0;3.5/3.0;4/20;7,250/12,00;980/13,00;5/4.0;1"
+      })
+  void refusesAnAmbiguousNumberInAPartWithDecimalCommas(String rows) {
+    assertThatThrownBy(() -> readColumn("amount", "id;amount\n" + rows.replace('/', '\n')))
+        .hasMessageContainingAll("250 in column amount is ambiguous", "a file of its own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1.250/2.500/12,5",
+        "1.250/3.5/12,5",
+        "1.250/2.5/3.5/4.5/12,5/13,5",
+        "1.250/2.5/3.5/4.5/1.234,5",
+        "1.250/2.5/3.5/4.5/2.000.000"
+      })
+  void refusesAnAmbiguousPointIfTheCommasOfItsColumnMayBeIntended(String cells) {
+    assertThatThrownBy(() -> readAmounts(cells))
+        .hasMessageContainingAll("1.250 in column amount", "else correct the values with a comma");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1;2.5/id;amount/2;1.250 | [2.5, 1.25]",
+        "1;2.5/id;amount/2;7,250 | [2.5, 7250.0]",
+        "1;2.5/2;3.5/3;1.250/4;12,5 | [2.5, 3.5, 1.25]",
+        "1;12,5/2;2.5/3;1.250/4;13,5/5;3.5/6;4.5 | [2.5, 1.25, 3.5, 4.5]",
+        "1.0;1.250/2,0;1.500/3,0;1.750/4.0;2.250/5.0;2 | [1.25, 2.25, 2.0]",
+        "1.0;1.250/2.0;3/id;amount/3,0;4 | [1.25, 3.0]",
+        "1.0;2/2,0;3/3.0;4/id;amount/4;1.250 | [2.0, 4.0, 1.25]"
+      })
+  void readsAnAmbiguousNumberAmongDecimalPoints(String rows, String expectedValues)
+      throws IOException {
+    assertThat(readColumn("amount", "id;amount\n" + rows.replace('/', '\n')))
+        .hasToString(expectedValues);
+  }
+
+  /** Each export with decimal commas has at least one, so 1.250 in it must never become 1.25. */
+  @Test
+  void neverMisreadsGeneratedConcatenations() throws IOException {
+    Random random = new Random(1);
+    int acceptedCount = 0;
+    for (int iteration = 0; iteration < 1000; iteration++) {
+      StringBuilder text = new StringBuilder();
+      List<Object> expectedValues = new ArrayList<>();
+      boolean hasCommaExport = false;
+      for (int exportCount = random.nextInt(1, 4); exportCount > 0; exportCount--) {
+        boolean hasComma = random.nextInt(3) == 0;
+        hasCommaExport |= hasComma;
+        List<String> cells =
+            hasComma ? List.of("980", "1.250", "7,250") : List.of("980", "1,250", "7.250");
+        text.append("id;amount\n");
+        text.append(hasComma ? (random.nextBoolean() ? "1,0;2\n" : "1;2,5\n") : "1.0;2.5\n");
+        if (!hasComma) {
+          expectedValues.add(2.5);
+        }
+        for (int rowCount = random.nextInt(5); rowCount > 0; rowCount--) {
+          int index = random.nextInt(cells.size());
+          text.append(hasComma ? "1;" : "1.0;").append(cells.get(index)).append('\n');
+          expectedValues.add(List.of(980.0, 1250.0, 7.25).get(index));
+        }
+      }
+      try {
+        assertThat(readColumn("amount", text.toString())).as("%s", text).isEqualTo(expectedValues);
+        acceptedCount++;
+      } catch (LogLakeException exception) {
+        assertThat(hasCommaExport).as("%s%s", text, exception).isTrue();
+      }
+    }
+    assertThat(acceptedCount).isGreaterThan(400);
   }
 
   private List<Object> readAmounts(String cells) throws IOException {
