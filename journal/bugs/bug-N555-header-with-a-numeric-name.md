@@ -19,5 +19,11 @@ The cost is that a valid row with one such value and the first name of a `PATH` 
 
 **Open.** A header with no fitting JSON below it, or with new names that are a valid time or two valid typed values, is still a row (`refusesALaterHeaderThatIsAlsoAnOrdinaryRow`, expected to fail).
 The same bytes are an ordinary file with one header, which `readsTheFirstNameOfAPathAsAValueAbovePlainText` and `readsTheFirstNameOfAPathAsAValueAboveUnrelatedJson` require to load. No rule is right for both, and refusing both was N506.
+With `country TEXT PATH 'geo.code'`, and a slash between lines:
+
+| Bytes | As two exports | As one export |
+|---|---|---|
+| `city,country/Lyon,FR/geo,note/unknown,x` | The second has the columns `geo` and `note`, and one row with plain text in `geo` | Three rows, with the cities `Lyon`, `geo` and `unknown` |
+| `clicks,paid,country/1,n,FR/2024,y,geo/2,n,{"code":1}` | The second has the columns `2024`, `y` and `geo`, and one row with the country `1` | Three rows; the second has 2024 clicks, is paid, and has the country `geo` |
 
 **Retest** (independent model tester, source topics). `2024`, `y` and `NaN` as names are refused, and three valid files load.
