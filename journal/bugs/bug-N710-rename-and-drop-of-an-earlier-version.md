@@ -11,10 +11,9 @@ unless their own drop ended at the same offsets or later. The key stays when a t
 
 **Test.** `TableHistoryTest.refusesBothNamesAfterARenameAndDropOfAnEarlierVersion` and `startsAfterADropOfAnEarlierVersion`.
 
-**Cost.** An ordinary drop of an earlier version, followed by a create and a rename, can need `kafka_start` too: if the earlier version did the rename, or the renamed table is dropped.
+**Cost.** An ordinary drop of an earlier version, followed by a create and a rename, can need `kafka_start` too, if the earlier version did the create.
 
-**Open (N695).** If a new `c` was dropped or renamed since, a new `c_old` still reads the dropped rows: `TableHistoryTest.refusesTheLastNameAfterTheFormerNameIsDroppedAgain`. A fix needs a new property under the last name.
-If the earlier version created that `c`, it deleted the rename key, and no stored value names `c_old`, so no fix exists.
+**Remainder.** A later table named `c` could remove the evidence: [N695](bug-N695-last-name-reads-dropped-rows.md).
 
 **Retest** (independent model tester, clock). The reproduction passes. 22 histories showed needless refusals ([N802](bug-N802-ordinary-histories-need-kafka-start.md)) and one wrong start, a variant of N695:
 a transaction of the earlier version swaps `c` and drops `c_old`, and after the swapped-in `c` is dropped, a new `c_old` reads the dropped rows.

@@ -1,4 +1,4 @@
-# N802: ordinary histories of an earlier version need `kafka_start` (open)
+# N802: ordinary histories of an earlier version need `kafka_start` (partly fixed)
 
 **Found by.** An independent model tester of the fix of [N710](bug-N710-rename-and-drop-of-an-earlier-version.md), which caused it: a6341b34 accepts these histories with the right rows.
 
@@ -11,10 +11,13 @@
 | 3 | Create `c`, rename it to `d` and back, drop `c` | | `c` |
 | 4 | Create `c` and `n`, drop both, create `n`, rename it to `c` | | `n` |
 
-The message says that the renamed table "was named in a DROP TABLE", which is untrue in cases 1 and 4.
+The message said that the renamed table "was named in a DROP TABLE", which was untrue in cases 1 and 4.
 
-**Cause.** In case 1, `TopicLifecycle.hasRenamedSuccessor` ignores tables with `kafka_start`. In cases 2 and 3, 53112ab3 kept the rename key when a rename took the name again. Case 4 is the recorded cost of N710.
+**Cause.** In case 1, `TopicLifecycle.hasRenamedSuccessor` ignored tables with `kafka_start`. In cases 2 and 3, 53112ab3 kept the rename key when a rename took the name again. Case 4 is the recorded cost of N710.
 
-**Fix.** None was tried yet. For case 1, `prepareRename` could record that this version wrote the key and that no ambiguous drop preceded it. Cases 2 and 3 look indistinguishable from N710, so the changelog has an upgrade step. The message should say "may have been".
+**Fix.** Case 1: a `CREATE TABLE` that finds no rename key for its name trusts the earlier version's drop, and now stores it again with the existing field `committedName`. A later rename cannot make it ambiguous.
+The message says that the `DROP TABLE` "may have concerned" the renamed table.
 
-**Test.** `TableHistoryTest.startsAfterADropOfAnEarlierVersionAndARenameOfATableWithKafkaStart` shows case 1 and is expected to fail.
+**Open.** Cases 2 to 4 leave a drop of an earlier version and a rename key under one name, as N710 does, and a guess would skip records or read dropped ones. No fix was tried for them. The changelog has an upgrade step.
+
+**Test.** `TableHistoryTest.startsAfterADropOfAnEarlierVersionAndARenameOfATableWithKafkaStart` is case 1. `startsAfterAnEarlierVersionRenamedATableBackAndDroppedIt` is case 3 and is expected to fail.

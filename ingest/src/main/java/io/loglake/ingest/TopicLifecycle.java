@@ -17,8 +17,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -116,10 +118,14 @@ public final class TopicLifecycle {
       new TrimLock(catalog, topic.name()).addTableCreation(batch);
     }
     boolean wasRenamed = batch.findProperty(getRenameKey(table)).isPresent();
-    boolean hasAmbiguousDrop = wasRenamed && hasRecordsOfAmbiguousDrop(table, topic, batch);
+    boolean hasAmbiguousDrop =
+        wasRenamed && hasRecordsOfAmbiguousDrop(table, topic.topicId(), batch);
     // An ambiguous drop keeps the key, which leads to it from the dropped table's last name.
     if (wasRenamed && !hasAmbiguousDrop) {
-      batch.setProperty(getRenameKey(table), null);
+      setRenameKey(table, null, batch);
+    }
+    if (!wasRenamed) {
+      confirmDropOfEarlierVersion(table, batch);
     }
     if (wasRenamed
         && options.start() == null
@@ -129,7 +135,7 @@ public final class TopicLifecycle {
     if (hasAmbiguousDrop && options.start() == null) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE,
-          "Table %s needs the option kafka_start, because the table that was renamed from %s has read topic %s and was named in a DROP TABLE. Use 'earliest' to read that table's records again, or 'latest' to skip them"
+          "Table %s needs the option kafka_start, because an earlier version ran a DROP TABLE that may have concerned the table that was renamed from %s and has read topic %s. Use 'earliest' to read that table's records again, or 'latest' to skip them"
               .formatted(table.name(), table.name(), topic.name()));
     }
     if (options.start() == null && hasRecordsUnderFormerName(table, topic, batch)) {
@@ -143,8 +149,8 @@ public final class TopicLifecycle {
             || hasRecordsOfIncompleteDrop(table, topic, batch))) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE,
-          "Topic %s holds records that may belong to a dropped table. To read them, add the table option kafka_start = 'earliest'; otherwise use 'latest', choose another kafka_topic or delete the topic"
-              .formatted(topic.name()));
+          "Table %s needs the option kafka_start, because topic %s holds records that may belong to a dropped table. To read them, add the table option kafka_start = 'earliest'; otherwise use 'latest', choose another kafka_topic or delete the topic"
+              .formatted(table.name(), topic.name()));
     }
     if (start != null && !(start instanceof TopicStart.Earliest)) {
       Map<Integer, Long> offsets =
@@ -176,8 +182,45 @@ public final class TopicLifecycle {
     TableDefinition renamed = TableDefinitions.renameTable(table, newName);
     InheritedStart.storeUnderTableId(batch, table);
     InitialOffsets.moveToNewName(table, renamed, batch);
+    setRenameKey(renamed, null, batch);
+    setRenameKey(table, newName, batch);
+  }
+
+  /**
+   * Call it if no table was renamed from the name of {@code table}. The drop that an earlier
+   * version stored under that name is then unambiguous, and must stay so after a later rename.
+   */
+  private void confirmDropOfEarlierVersion(TableDefinition table, DefinitionBatch batch) {
+    if (DroppedRecords.findUnconfirmedRecords(batch, table).filter(this::isCommitted).isPresent()) {
+      Objects.requireNonNull(DroppedRecords.findRecords(batch, table)).addToBatch(batch, table);
+    }
+  }
+
+  private boolean isCommitted(DroppedRecords dropped) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      return snapshot.findTable(dropped.tableId()).isEmpty();
+    }
+  }
+
+  /**
+   * The current value of the key may be the only link from an ambiguous drop to the later names of
+   * its table, so each of those first gets an incomplete drop of its own.
+   */
+  private void setRenameKey(
+      TableDefinition table, @Nullable String newName, DefinitionBatch batch) {
+    Set<String> visitedNames = new HashSet<>(Set.of(table.name()));
+    TableDefinition later = table;
+    while (batch.findProperty(getRenameKey(later)).orElse(null) instanceof String laterName
+        && visitedNames.add(laterName)) {
+      later = TableDefinitions.renameTable(table, laterName);
+      DroppedRecords own = DroppedRecords.findRecords(batch, later);
+      for (DroppedRecords dropped : listRecordsUnderFormerNames(later, own, batch)) {
+        if (isCommitted(dropped)) {
+          dropped.addIncompleteDrop(batch, later);
+        }
+      }
+    }
     batch.setProperty(getRenameKey(table), newName);
-    batch.setProperty(getRenameKey(renamed), null);
   }
 
   /**
@@ -185,10 +228,11 @@ public final class TopicLifecycle {
    * table} for a table that still exists, or that may have been dropped under another name.
    */
   private boolean hasRecordsOfAmbiguousDrop(
-      TableDefinition table, SourceTopics.Topic topic, DefinitionBatch batch) {
+      TableDefinition table, String topicId, DefinitionBatch batch) {
+    var topic = new SourceTopics.Topic(SourceTopics.getTopicName(table), topicId, 0);
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       return DroppedRecords.findUnconfirmedRecords(batch, table)
-          .filter(dropped -> dropped.topicId().equals(topic.topicId()))
+          .filter(dropped -> dropped.topicId().equals(topicId))
           .map(DroppedRecords::tableId)
           .filter(
               tableId ->
@@ -217,19 +261,24 @@ public final class TopicLifecycle {
    */
   private boolean hasRecordsUnderFormerName(
       TableDefinition table, SourceTopics.Topic topic, DefinitionBatch batch) {
-    DroppedRecords own = InheritedStart.readStart(batch, table).findDroppedRecords(topic.topicId());
-    Map<Integer, Long> startOffsets = own == null ? Map.of() : own.endOffsets();
+    DroppedRecords own = InheritedStart.readStart(batch, table).droppedRecords();
+    return listRecordsUnderFormerNames(table, own, batch).stream()
+        .anyMatch(dropped -> dropped.topicId().equals(topic.topicId()));
+  }
+
+  /** Returns the ambiguous drops under former names of {@code table} that end after {@code own}. */
+  private List<DroppedRecords> listRecordsUnderFormerNames(
+      TableDefinition table, @Nullable DroppedRecords own, DefinitionBatch batch) {
+    List<DroppedRecords> records = new ArrayList<>();
     for (String formerName : listFormerNames(table, batch)) {
       TableDefinition former = TableDefinitions.renameTable(table, formerName);
-      if (DroppedRecords.findUnconfirmedRecords(batch, former).stream()
-              .filter(dropped -> batch.findTable(dropped.tableId()).isEmpty())
-              .flatMap(dropped -> dropped.endOffsets().entrySet().stream())
-              .anyMatch(end -> end.getValue() > startOffsets.getOrDefault(end.getKey(), 0L))
-          && hasRecordsOfAmbiguousDrop(former, topic, batch)) {
-        return true;
-      }
+      DroppedRecords.findUnconfirmedRecords(batch, former)
+          .filter(dropped -> batch.findTable(dropped.tableId()).isEmpty())
+          .filter(dropped -> dropped.endsAfter(own))
+          .filter(dropped -> hasRecordsOfAmbiguousDrop(former, dropped.topicId(), batch))
+          .ifPresent(records::add);
     }
-    return false;
+    return records;
   }
 
   /** Returns the names from which one or more renames lead to the name of {@code table}. */
@@ -485,7 +534,7 @@ public final class TopicLifecycle {
     InitialOffsets initial = InitialOffsets.findOffsets(batch, definition);
     InitialOffsets.addToBatch(definition, batch, null);
     // Earlier versions kept the key when another table was renamed to this name.
-    batch.setProperty(getRenameKey(definition), null);
+    setRenameKey(definition, null, batch);
     String topicId =
         table.getSourcePositions().values().stream()
             .findAny()

@@ -187,7 +187,6 @@ class TableHistoryTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N695", message = "Expecting code to raise a throwable")
   void refusesTheLastNameAfterTheFormerNameIsDroppedAgain() {
     cluster.createTable("reused", 1);
     commitStatements(List.of(new Create("other", "reused")));
@@ -202,8 +201,72 @@ class TableHistoryTest {
         .hasMessageContaining("needs the option kafka_start");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"rename", "swap", "middle"})
+  void refusesTheLastNameAfterARenameKeyIsReplaced(String action) {
+    String name = "replaced_" + action;
+    cluster.createTable(name, 1);
+    commitStatements(List.of(new Create("other", name), new Create("copy", name)));
+    cluster.produceIds(name, 1, 0, 3);
+    storeDropOfEarlierVersion(name);
+    cluster.catalog.dropTable(name);
+    cluster.catalog.compareAndSetProperty("ingest/renamed/" + name + "/" + name, 0, "middle");
+    cluster.catalog.compareAndSetProperty("ingest/renamed/" + name + "/middle", 0, "last");
+    switch (action) {
+      case "rename" -> {
+        createTableAtEarliest(name, name);
+        commitStatements(List.of(new Rename(name, "moved")));
+      }
+      case "swap" -> commitStatements(List.of(new Rename("copy", name)));
+      default -> createTableAtEarliest("middle", name);
+    }
+
+    assertThatThrownBy(() -> commitStatements(List.of(new Create("last", name))))
+        .hasMessageContaining("needs the option kafka_start");
+
+    createTableAtEarliest("last", name);
+    assertThat(readStartOffset("last")).isZero();
+    cluster.produceIds(name, 1, 3, 4);
+    commitStatements(List.of(new Drop("last")));
+    cluster.produceIds(name, 1, 4, 5);
+    commitStatements(List.of(new Create("last", name), new Create("unrelated", name)));
+
+    assertThat(readStartOffset("last")).isEqualTo(4);
+    assertThat(readStartOffset("unrelated")).isZero();
+  }
+
+  /** In one transaction, it renamed the table to "last", reused its name and dropped "last". */
+  @Test
+  @ExpectedFailure(value = "N695", message = "Expecting code to raise a throwable")
+  void refusesTheLastNameAfterAnEarlierVersionDeletedTheRenameKey() {
+    cluster.createTable("unlinked", 1);
+    cluster.produceIds("unlinked", 1, 0, 3);
+    storeDropOfEarlierVersion("unlinked");
+    cluster.catalog.dropTable("unlinked");
+    cluster.createTable("unlinked", 1);
+
+    assertThatThrownBy(() -> commitStatements(List.of(new Create("last", "unlinked"))))
+        .hasMessageContaining("needs the option kafka_start");
+  }
+
+  /** The earlier version ran each statement in its own transaction. */
   @Test
   @ExpectedFailure(value = "N802", message = "needs the option kafka_start")
+  void startsAfterAnEarlierVersionRenamedATableBackAndDroppedIt() {
+    cluster.createTable("returned", 1);
+    commitStatements(List.of(new Create("other", "returned")));
+    cluster.produceIds("returned", 1, 0, 3);
+    cluster.catalog.compareAndSetProperty("ingest/renamed/returned/returned", 0, "away");
+    cluster.catalog.compareAndSetProperty("ingest/renamed/returned/away", 0, "returned");
+    storeDropOfEarlierVersion("returned");
+    cluster.catalog.dropTable("returned");
+
+    commitStatements(List.of(new Create("returned", "returned")));
+
+    assertThat(readStartOffset("returned")).isEqualTo(3);
+  }
+
+  @Test
   void startsAfterADropOfAnEarlierVersionAndARenameOfATableWithKafkaStart() {
     cluster.createTable("ordinary", 1);
     cluster.produceIds("ordinary", 1, 0, 4);
