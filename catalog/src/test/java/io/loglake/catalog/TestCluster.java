@@ -77,6 +77,7 @@ public final class TestCluster implements AutoCloseable {
   private final Set<String> cutLinks = ConcurrentHashMap.newKeySet();
   final AtomicInteger submitRepliesToLose = new AtomicInteger();
   public volatile boolean delaysSubmissions;
+  public volatile boolean isClockConfirmed = true;
 
   /** Each action delivers a submission whose sender has timed out, and waits for its outcome. */
   public final List<Runnable> delayedSubmissions = new CopyOnWriteArrayList<>();
@@ -168,7 +169,8 @@ public final class TestCluster implements AutoCloseable {
             createContext("member" + index, values),
             server,
             createRpcClient("member" + index),
-            createMemberStore(index)));
+            createMemberStore(index),
+            () -> isClockConfirmed));
   }
 
   public void stopMember(int index) {

@@ -19,7 +19,8 @@ import java.util.function.LongSupplier;
 /**
  * The median of the local clock and a sample of {@link PeerClocks}. Retention relies on commit
  * times, and a catalog member may share a wrong clock with a Kafka node. Until a majority of the
- * hosts has confirmed the median, a reading may block to sample the nodes that have changed.
+ * hosts has confirmed the median, a reading may block to sample the nodes that have changed. A
+ * sample that is too small for a majority cannot set the clock back; all hosts are then sampled.
  * Thread-safe.
  */
 public final class ClusterClock implements InstantSource, AutoCloseable {
@@ -38,7 +39,7 @@ public final class ClusterClock implements InstantSource, AutoCloseable {
   private volatile Offsets offsets;
   private volatile List<NodeInfo> sampledNodes = List.of();
 
-  /** The number of hosts at the last sample that their majority confirmed. */
+  /** {@link #countCappedHosts} at the last sample that a majority of the hosts confirmed. */
   private volatile int confirmedHostCount = 1;
 
   /** Whether the cluster has more hosts than {@link #confirmedHostCount}. */
@@ -87,31 +88,73 @@ public final class ClusterClock implements InstantSource, AutoCloseable {
     return clock;
   }
 
-  synchronized void updateOffset() {
+  void updateOffset() {
+    if (!sampleSomeHosts()) {
+      sampleAllHosts();
+    }
+  }
+
+  /** Returns whether the sample is confirmed, or agrees with an earlier one that was. */
+  private synchronized boolean sampleSomeHosts() {
     List<NodeInfo> nodes = membership.getNodes();
-    List<Long> samples =
-        new ArrayList<>(PeerClocks.readOffsetsMillis(client, localAddress, nodes, monotonicMillis));
+    List<Long> peerOffsets =
+        PeerClocks.readOffsetsMillis(
+            client, localAddress, nodes, PeerClocks.MAX_PEER_COUNT, monotonicMillis);
+    int hostCount =
+        PeerClocks.hasOneHost(localAddress, nodes)
+            ? 1
+            : PeerClocks.countHostNames(localAddress, nodes, Integer.MAX_VALUE);
+    return applySample(nodes, peerOffsets, hostCount, false);
+  }
+
+  /** Waits without the lock, so that no reading waits for the lookups of a large cluster. */
+  private void sampleAllHosts() {
+    List<NodeInfo> nodes = membership.getNodes();
+    int hostCount = PeerClocks.countResolvedHosts(localAddress, nodes);
+    if (hostCount > 1) {
+      applySample(
+          nodes,
+          PeerClocks.readOffsetsMillis(client, localAddress, nodes, nodes.size(), monotonicMillis),
+          hostCount,
+          true);
+    }
+  }
+
+  /** Returns the result of {@link #sampleSomeHosts}. */
+  private synchronized boolean applySample(
+      List<NodeInfo> nodes, List<Long> peerOffsets, int hostCount, boolean hasCalledAllHosts) {
+    List<Long> samples = new ArrayList<>(peerOffsets);
     boolean hasOnlySilentPeers =
         samples.isEmpty()
             && nodes.stream().anyMatch(node -> !node.rpcAddress().equals(localAddress));
     long localMillis = localClock.millis() - monotonicMillis.getAsLong();
     samples.add(localMillis);
     Collections.sort(samples);
-    int hostCount =
-        PeerClocks.hasOneHost(localAddress, nodes)
-            ? 1
-            : PeerClocks.countHostNames(localAddress, nodes);
-    boolean isConfirmed = isMedianConfirmed(samples, hostCount);
-    Offsets sampled = computeOffsets(samples, localMillis);
+    int cappedHostCount = hostCount == 1 ? 1 : countCappedHosts(nodes);
+    boolean hasNewHosts = cappedHostCount > confirmedHostCount;
+    // Writes must not wait for a minority. If the majority disagrees, the highest median that the
+    // missing hosts could cause counts. Like the later of two middle clocks, it only delays
+    // retention.
+    boolean usesUpperBound = hasCalledAllHosts && hasNewHosts && samples.size() > hostCount / 2;
+    boolean isConfirmed = usesUpperBound || isMedianConfirmed(samples, hostCount);
+    Offsets sampled =
+        computeOffsets(samples.get((usesUpperBound ? hostCount : samples.size()) / 2), localMillis);
     offsets =
         hasOnlySilentPeers || (!isConfirmed && confirmedHostCount > 1)
             ? new Offsets(sampled.wallMillis(), offsets.monotonicMillis())
             : sampled;
-    isUnconfirmed = !isConfirmed && hostCount > confirmedHostCount;
+    isUnconfirmed = !isConfirmed && hasNewHosts;
     if (isConfirmed) {
-      confirmedHostCount = hostCount;
+      confirmedHostCount = cappedHostCount;
     }
     sampledNodes = nodes;
+    long deviationMillis = Math.abs(sampled.monotonicMillis() - offsets.monotonicMillis());
+    return isConfirmed || (!hasNewHosts && deviationMillis < MIN_OFFSET.toMillis());
+  }
+
+  /** The cap keeps a host that joins a large cluster from ending the confirmation. */
+  private int countCappedHosts(List<NodeInfo> nodes) {
+    return PeerClocks.countHostNames(localAddress, nodes, PeerClocks.MAX_PEER_COUNT + 1);
   }
 
   /** Returns whether the hosts that are missing from {@code samples} cannot raise its median. */
@@ -120,9 +163,7 @@ public final class ClusterClock implements InstantSource, AutoCloseable {
         && samples.get(hostCount / 2) - samples.get(samples.size() / 2) < MIN_OFFSET.toMillis();
   }
 
-  /** Of two middle clocks it takes the later one, which can only delay retention. */
-  private static Offsets computeOffsets(List<Long> samples, long localMillis) {
-    long medianMillis = samples.get(samples.size() / 2);
+  private static Offsets computeOffsets(long medianMillis, long localMillis) {
     return Math.abs(medianMillis - localMillis) < MIN_OFFSET.toMillis()
         ? new Offsets(0, localMillis)
         : new Offsets(medianMillis - localMillis, medianMillis);
@@ -130,9 +171,17 @@ public final class ClusterClock implements InstantSource, AutoCloseable {
 
   private boolean needsFirstSample() {
     List<NodeInfo> nodes = membership.getNodes();
-    return !nodes.equals(sampledNodes)
-        && PeerClocks.countHostNames(localAddress, nodes) > confirmedHostCount
-        && !PeerClocks.hasOneHost(localAddress, nodes);
+    return !nodes.equals(sampledNodes) && !isConfirmed(nodes);
+  }
+
+  /** Returns whether a majority of the hosts has confirmed this clock. It calls no peer. */
+  public boolean isConfirmed() {
+    return isConfirmed(membership.getNodes());
+  }
+
+  private boolean isConfirmed(List<NodeInfo> nodes) {
+    return countCappedHosts(nodes) <= confirmedHostCount
+        || PeerClocks.hasOneHost(localAddress, nodes);
   }
 
   /** Until the median is confirmed, the latest commit bounds the error of slow clocks. */
@@ -141,7 +190,7 @@ public final class ClusterClock implements InstantSource, AutoCloseable {
     if (needsFirstSample()) {
       synchronized (this) {
         if (needsFirstSample()) {
-          updateOffset();
+          sampleSomeHosts();
         }
       }
     }

@@ -352,9 +352,8 @@ final class CompactionPlanner implements AutoCloseable {
         expiringFiles.stream()
             .filter(
                 file ->
-                    (RetentionPolicy.isFullyExpired(file, expiryMillis)
-                            || !files.isUnreadable(file, nowMillis))
-                        && (file.level() > 0 || !files.isBusy(file)))
+                    RetentionPolicy.isFullyExpired(file, expiryMillis)
+                        || !files.isUnreadable(file, nowMillis))
             .toList();
     if (files.areJobsFailing()) {
       return splitRetention(
@@ -367,9 +366,17 @@ final class CompactionPlanner implements AutoCloseable {
     }
     // Waiting for running merges lets one commit remove a whole partition. For the same reason it
     // takes the files that a DELETE has reserved, which then waits for it.
-    return inputs.isEmpty()
-            || inputs.stream()
-                .anyMatch(file -> files.isBusy(file) || files.isRetryDelayed(file, nowMillis))
+    List<DataFile> heldFiles =
+        inputs.stream()
+            .filter(file -> files.isBusy(file) || files.isRetryDelayed(file, nowMillis))
+            .toList();
+    if (!heldFiles.isEmpty() && heldFiles.stream().allMatch(file -> file.level() == 0)) {
+      // Late rows could keep a level-0 merge running at every check. So no new merge gets an
+      // expiring file, and the check repeats in each round until the running merges have ended.
+      files.reserveForRetention(inputs);
+      nextRetentionCheckMillis.remove(key);
+    }
+    return inputs.isEmpty() || !heldFiles.isEmpty()
         ? List.of()
         : List.of(JobPlan.createRetention(inputs, retention, expiryMillis));
   }

@@ -26,10 +26,12 @@ import org.slf4j.LoggerFactory;
 
 /** Reads the wall clocks of other nodes, so that the clock of one node cannot expire rows. */
 public final class PeerClocks {
+  /** The number of peers in a regular sample. */
+  static final int MAX_PEER_COUNT = 5;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerClocks.class);
   private static final RpcMethod READ_CLOCK = new RpcMethod("node.read_clock", false);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
-  private static final int MAX_PEER_COUNT = 5;
 
   private PeerClocks() {}
 
@@ -48,17 +50,21 @@ public final class PeerClocks {
     if (nodes.stream().allMatch(node -> node.rpcAddress().equals(localAddress))) {
       return Long.MAX_VALUE;
     }
-    List<Long> times = readOffsetsMillis(client, localAddress, nodes, () -> 0);
+    List<Long> times = readOffsetsMillis(client, localAddress, nodes, MAX_PEER_COUNT, () -> 0);
     return times.isEmpty() ? 0 : times.get(times.size() / 2);
   }
 
   /**
-   * Returns, in ascending order, how far the clocks of a sample of peers are ahead of {@code
-   * referenceMillis} when they answer. Another host is sampled at most once, and only if its name
-   * resolves.
+   * Returns, in ascending order, how far the clocks of up to {@code maxPeerCount} random peers are
+   * ahead of {@code referenceMillis} when they answer. Another host is sampled at most once, and
+   * only if its name resolves.
    */
   static List<Long> readOffsetsMillis(
-      RpcClient client, String localAddress, List<NodeInfo> nodes, LongSupplier referenceMillis) {
+      RpcClient client,
+      String localAddress,
+      List<NodeInfo> nodes,
+      int maxPeerCount,
+      LongSupplier referenceMillis) {
     List<NodeInfo> peers = new ArrayList<>(nodes);
     peers.removeIf(node -> node.rpcAddress().equals(localAddress));
     Set<InetAddress> sampledHosts = new HashSet<>();
@@ -75,7 +81,7 @@ public final class PeerClocks {
                             .map(host -> !isLocalHost(host, localAddress) && sampledHosts.add(host))
                             .orElse(true))
             // Failed lookups count toward the limit, because each can take seconds.
-            .limit(MAX_PEER_COUNT)
+            .limit(maxPeerCount)
             .filter(node -> hasOneHost || resolveHost(node.rpcAddress()).isPresent())
             .map(
                 node ->
@@ -93,15 +99,31 @@ public final class PeerClocks {
   }
 
   /**
-   * Returns the number of host names of {@code nodes}, including those that are down, up to the
-   * size of a sample with the local clock. It resolves no name, so aliases count separately.
+   * Returns the number of host names of {@code nodes}, including those that are down, up to {@code
+   * maxCount}. It resolves no name, so aliases count separately.
    */
-  static int countHostNames(String localAddress, List<NodeInfo> nodes) {
+  static int countHostNames(String localAddress, List<NodeInfo> nodes, int maxCount) {
     return (int)
         Stream.concat(Stream.of(localAddress), nodes.stream().map(NodeInfo::rpcAddress))
             .map(PeerClocks::getHost)
             .distinct()
-            .limit(MAX_PEER_COUNT + 1)
+            .limit(maxCount)
+            .count();
+  }
+
+  /** Like {@link #countHostNames}, but the names that resolve to one host count once. */
+  static int countResolvedHosts(String localAddress, List<NodeInfo> nodes) {
+    String localName = getHost(localAddress);
+    return (int)
+        Stream.concat(Stream.of(localAddress), nodes.stream().map(NodeInfo::rpcAddress))
+            .map(
+                address ->
+                    resolveHost(address)
+                        .map(
+                            host ->
+                                isLocalHost(host, localAddress) ? localName : host.getHostAddress())
+                        .orElseGet(() -> getHost(address)))
+            .distinct()
             .count();
   }
 

@@ -8,12 +8,15 @@ import io.loglake.core.cluster.Role;
 import io.loglake.rpc.RpcClient;
 import io.loglake.testing.ExpectedFailure;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -199,6 +202,17 @@ class PeerClocksTest {
 
       millisByAddress.put("127.0.0.3:1", 900_000L);
       clock.updateOffset();
+      assertThat(clock.millis()).isEqualTo(900_000);
+
+      clock.updateOffset();
+      assertThat(clock.millis()).isEqualTo(900_000);
+    }
+  }
+
+  @Test
+  void clusterClockSamplesChangedNodesUntilItIsConfirmed() {
+    Map<String, Long> millisByAddress = createHosts(0, 0, 900_000, NO_ANSWER, NO_ANSWER);
+    try (ClusterClock clock = createClusterClock(millisByAddress, 800_000)) {
       assertThat(clock.millis()).isEqualTo(800_000);
 
       // A second process of the host changes the nodes, which causes a sample.
@@ -242,7 +256,6 @@ class PeerClocksTest {
 
   /** The samples are random, and 10 of 56 contain all three slow peers. */
   @Test
-  @ExpectedFailure(value = "N800", message = "Time with four slow hosts of nine", isRace = true)
   void clusterClockOutvotesASlowMinorityOfNineHosts() {
     Map<String, Long> millisByAddress =
         createHosts(LongStream.generate(() -> 900_000).limit(9).toArray());
@@ -258,19 +271,127 @@ class PeerClocksTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N801", message = "Age of the new commit")
-  void clusterClockDoesNotBackdateACommitAfterAStopLongerThanTheRetention() {
-    long retentionMillis = 60_000;
+  void clusterClockIsUnconfirmedAfterARestartUntilAMajorityAnswers() {
     Map<String, Long> millisByAddress = createHosts(0, 0, NO_ANSWER, NO_ANSWER, NO_ANSWER);
     try (ClusterClock clock = createClusterClock(millisByAddress, 800_000)) {
-      long commitMillis = clock.millis();
+      assertThat(clock.isConfirmed()).isFalse();
+      clock.updateOffset();
+      assertThat(clock.isConfirmed()).isFalse();
 
-      millisByAddress.putAll(createHosts(900_000, 900_000, 900_000, 900_000, 900_000));
+      millisByAddress.put("127.0.0.3:1", 900_000L);
+      clock.updateOffset();
+      assertThat(clock.isConfirmed()).isTrue();
+      assertThat(clock.millis()).isEqualTo(900_000);
+
+      millisByAddress.putAll(createHosts(0, NO_ANSWER, NO_ANSWER));
+      clock.updateOffset();
+      assertThat(clock.isConfirmed()).isTrue();
+      assertThat(clock.millis()).isEqualTo(900_000);
+    }
+  }
+
+  @Test
+  void clusterClockIsConfirmedWhenHostsHaveSeveralNames() {
+    try (ClusterClock clock =
+        createClusterClock(
+            Map.of(
+                "127.0.0.1:1",
+                100L,
+                "localhost:2",
+                100L,
+                "127.0.0.2:1",
+                100L,
+                "[::ffff:127.0.0.2]:2",
+                100L))) {
       clock.updateOffset();
 
-      assertThat(clock.millis() - commitMillis)
-          .as("Age of the new commit")
-          .isLessThan(retentionMillis);
+      assertThat(clock.isConfirmed()).isTrue();
+    }
+  }
+
+  @Test
+  void clusterClockOfOneHostNeedsNoConfirmation() {
+    try (ClusterClock clock =
+        createClusterClock(Map.of("127.0.0.1:1", 100L, "localhost:2", NO_ANSWER))) {
+      assertThat(clock.isConfirmed()).isTrue();
+    }
+  }
+
+  @Test
+  void clusterClockCallsFivePeersWhileTheyAgreeWithTheConfirmedTime() {
+    Map<String, Long> millisByAddress =
+        createHosts(LongStream.generate(() -> 900_000).limit(40).toArray());
+    RpcClient client = createClient(millisByAddress);
+    AtomicInteger callCount = new AtomicInteger();
+    try (ClusterClock clock =
+        new ClusterClock(
+            () -> Instant.ofEpochMilli(900_000),
+            () -> 0,
+            (address, method, request, timeout) -> {
+              callCount.incrementAndGet();
+              return client.call(address, method, request, timeout);
+            },
+            "127.0.0.1:1",
+            () -> createNodes(millisByAddress),
+            () -> 0)) {
+      clock.updateOffset();
+      callCount.set(0);
+      millisByAddress.put("127.0.0.41:1", 900_000L);
+
+      assertThat(clock.millis()).isEqualTo(900_000);
+      assertThat(clock.isConfirmed()).isTrue();
+      clock.updateOffset();
+
+      assertThat(callCount).hasValue(5);
+    }
+  }
+
+  /** In each round, another minority of the hosts is slow, and any hosts are fast or silent. */
+  @Test
+  void confirmedClusterClockIsNeverBehindInGeneratedClusters() {
+    Random random = new Random(1);
+    for (int clusterIndex = 0; clusterIndex < 300; clusterIndex++) {
+      int hostCount = random.nextInt(2, 25);
+      Map<String, Long> millisByAddress = createHosts(new long[hostCount]);
+      try (ClusterClock clock = createClusterClock(millisByAddress, 800_000)) {
+        boolean hasMajorityAnswered = false;
+        for (int roundIndex = 0; roundIndex < 10; roundIndex++) {
+          long[] hostMillis = new long[hostCount];
+          Arrays.fill(hostMillis, 900_000);
+          random.ints(random.nextInt(3), 0, hostCount).forEach(i -> hostMillis[i] = 2_000_000);
+          random
+              .ints((hostCount - 1) / 2, 0, hostCount / 2 + 1)
+              .forEach(i -> hostMillis[i] = random.nextInt(3) * 300_000L);
+          random
+              .ints(random.nextInt(2 * hostCount), 1, hostCount)
+              .forEach(i -> hostMillis[i] = NO_ANSWER);
+          millisByAddress.putAll(createHosts(hostMillis));
+          hasMajorityAnswered |=
+              LongStream.of(hostMillis).filter(millis -> millis != NO_ANSWER).count()
+                  > hostCount / 2;
+
+          clock.updateOffset();
+
+          String description = Arrays.toString(hostMillis);
+          assertThat(clock.isConfirmed()).as(description).isEqualTo(hasMajorityAnswered);
+          assertThat(clock.millis())
+              .as(description)
+              .isGreaterThanOrEqualTo(hasMajorityAnswered ? 900_000 : 800_000);
+        }
+      }
+    }
+  }
+
+  /** A restored catalog lists only the two hosts that have registered again. */
+  @Test
+  @ExpectedFailure(value = "N945", message = "Confirmed time before the backup's last commit")
+  void clusterClockIsNotConfirmedByASlowMinorityAfterARestore() {
+    try (ClusterClock clock = createClusterClock(createHosts(0, 0), 800_000)) {
+      clock.updateOffset();
+
+      assertThat(clock.isConfirmed() && clock.millis() < 800_000)
+          .as("Confirmed time before the backup's last commit")
+          .isFalse();
     }
   }
 

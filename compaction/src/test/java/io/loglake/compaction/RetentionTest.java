@@ -19,7 +19,6 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.Vectors;
-import io.loglake.testing.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -86,7 +85,6 @@ class RetentionTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N820", message = "Expected size: 1 but was: 2")
   void dropsAWholeDayWhileAMergeHoldsSomeOfItsLevel0Files() {
     try (CompactionHarness harness = new CompactionHarness(Map.of())) {
       harness.appendRows(100, NOW_MILLIS - 10 * DAY_MILLIS);
@@ -107,6 +105,31 @@ class RetentionTest {
       assertThat(harness.catalog.listSnapshots())
           .filteredOn(snapshot -> snapshot.operation() == TableChange.Operation.RETENTION)
           .hasSize(1);
+    }
+  }
+
+  @Test
+  void dropsADayAsSoonAsItsLevel0MergeEndsWhileLateRowsKeepArriving() {
+    try (CompactionHarness harness = new CompactionHarness(Map.of())) {
+      harness.appendRows(100, NOW_MILLIS - 10 * DAY_MILLIS);
+      CompletableFuture<Void> gate = new CompletableFuture<>();
+      harness.network = (_, call) -> gate.thenCompose(_ -> call.get());
+      harness.startJobs(Duration.ofMinutes(10));
+      CompactionHarness.waitUntil(() -> !harness.callCounts.isEmpty());
+      harness.catalog.setTableOptions("events", Map.of("retention", "3d"));
+      for (int index = 0; index < 5; index++) {
+        harness.appendRows(100, NOW_MILLIS - 10 * DAY_MILLIS);
+        harness.startJobs(Duration.ofMinutes(10));
+      }
+      assertThat(harness.readRows()).hasSize(600);
+
+      gate.complete(null);
+      harness.runJobs(Duration.ZERO);
+
+      assertThat(harness.listFiles()).isEmpty();
+      assertThat(harness.catalog.listSnapshots())
+          .extracting(Catalog.SnapshotSummary::operation)
+          .containsOnlyOnce(TableChange.Operation.COMPACT, TableChange.Operation.RETENTION);
     }
   }
 

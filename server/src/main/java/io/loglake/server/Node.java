@@ -189,11 +189,16 @@ public final class Node implements AutoCloseable {
     addService(connection);
     if (roles.contains(Role.CATALOG)) {
       new StoreCheck(connection).checkMember(rpcServer, dataDirectory);
-      Clock clock = startClusterClock(processContext.clock(), connection, rpcServer.getAddress());
+      ClusterClock clock =
+          startClusterClock(processContext.clock(), connection, rpcServer.getAddress());
       catalogMember =
           addService(
               CatalogService.start(
-                  createContext(Role.CATALOG, clock), rpcServer, rpcClient, objectStore));
+                  createContext(Role.CATALOG, clock.withZone(ZoneOffset.UTC)),
+                  rpcServer,
+                  rpcClient,
+                  objectStore,
+                  clock::isConfirmed));
     }
     BlobService blob =
         blobDisk == null
@@ -350,20 +355,20 @@ public final class Node implements AutoCloseable {
     addService(executor::beginShutdown);
   }
 
-  private Clock startClusterClock(Clock localClock, ClusterConnection connection, String address) {
+  private ClusterClock startClusterClock(
+      Clock localClock, ClusterConnection connection, String address) {
     Supplier<CatalogState> state =
         () ->
             catalogMember instanceof CatalogService member
                 ? member.getStateMachine().getState()
                 : connection.getCatalog().getState();
     return addService(
-            ClusterClock.start(
-                localClock,
-                connection.getRpcClient(),
-                address,
-                () -> state.get().getNodes(),
-                () -> state.get().getLatestSnapshot().getCommitMillis()))
-        .withZone(ZoneOffset.UTC);
+        ClusterClock.start(
+            localClock,
+            connection.getRpcClient(),
+            address,
+            () -> state.get().getNodes(),
+            () -> state.get().getLatestSnapshot().getCommitMillis()));
   }
 
   private NodeInfo createNodeInfo(String rpcAddress, @Nullable BlobDisk blobDisk) {

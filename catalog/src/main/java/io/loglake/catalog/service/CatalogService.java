@@ -47,6 +47,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,7 @@ public final class CatalogService implements AutoCloseable {
 
   private final NodeContext context;
   private final ObjectStore objectStore;
+  private final BooleanSupplier isClockConfirmed;
   private final CatalogStateMachine stateMachine;
   private final ExecutorService requestExecutor =
       Executors.newFixedThreadPool(
@@ -87,7 +89,11 @@ public final class CatalogService implements AutoCloseable {
   private volatile @Nullable Leadership leadership;
 
   private CatalogService(
-      NodeContext context, RpcServer rpcServer, RpcClient rpcClient, ObjectStore objectStore) {
+      NodeContext context,
+      RpcServer rpcServer,
+      RpcClient rpcClient,
+      ObjectStore objectStore,
+      BooleanSupplier isClockConfirmed) {
     Settings settings = context.settings();
     List<String> addresses = CatalogSettings.getMemberAddresses(settings);
     if (!addresses.contains(rpcServer.getAddress())) {
@@ -98,6 +104,7 @@ public final class CatalogService implements AutoCloseable {
     }
     this.context = context;
     this.objectStore = objectStore;
+    this.isClockConfirmed = isClockConfirmed;
     this.stateMachine =
         new CatalogStateMachine(new ManifestStore(() -> objectStore, context.heapBytes() / 8));
     this.publisher =
@@ -122,10 +129,24 @@ public final class CatalogService implements AutoCloseable {
         RaftMember.start(options, rpcServer, rpcClient, new EncodedState(stateMachine, publisher));
   }
 
-  /** Starts the member without waiting for an election. */
+  /** Starts a member whose clock needs no confirmation. */
   public static CatalogService start(
       NodeContext context, RpcServer rpcServer, RpcClient rpcClient, ObjectStore objectStore) {
-    var service = new CatalogService(context, rpcServer, rpcClient, objectStore);
+    return start(context, rpcServer, rpcClient, objectStore, () -> true);
+  }
+
+  /**
+   * Starts the member without waiting for an election.
+   *
+   * @param isClockConfirmed false while the clock of {@code context} may be behind the cluster's
+   */
+  public static CatalogService start(
+      NodeContext context,
+      RpcServer rpcServer,
+      RpcClient rpcClient,
+      ObjectStore objectStore,
+      BooleanSupplier isClockConfirmed) {
+    var service = new CatalogService(context, rpcServer, rpcClient, objectStore, isClockConfirmed);
     service.registerHandlers(rpcServer);
     MemberRouter.registerHandlers(
         rpcServer,
@@ -384,6 +405,10 @@ public final class CatalogService implements AutoCloseable {
   private CompletableFuture<byte[]> handleSubmit(byte[] request) {
     getLeadership();
     Submission submission = CatalogCodec.decode(request, Submission.class);
+    CommitTimeCheck.checkCommand(
+        submission.request().command(),
+        stateMachine.getState().getLatestSnapshot(),
+        isClockConfirmed);
     return batcher
         .enqueueRequest(
             submission.request(), request.length, () -> hasPassed(submission.deadline()))
