@@ -1,4 +1,4 @@
-# N800: with over six hosts, a slow minority sets the commit time (open)
+# N800: with over six hosts, a slow minority sets the commit time
 
 **Found by.** An independent model tester of the fix of [N731](bug-N731-slow-minority-confirms-the-clock.md).
 
@@ -8,6 +8,11 @@ With three slow hosts, all 30 stayed. With four but a right query node, 3 commit
 **Cause.** `PeerClocks` samples five random peers each second, and `countHostNames` stops at six. `ClusterClock.isMedianConfirmed` thus confirms a majority of the sample, not of the cluster, and `updateOffset` discards the right monotonic offset.
 Here that happens in 10 of 56 samples. In a large cluster whose leader is among 10% slow hosts, the computed rate is about 0.9%.
 
-**Fix.** None was tried yet. Before it accepts a median that is over `MIN_OFFSET` behind the confirmed time, the clock could sample all hosts.
+**Fix.** A sample is judged against the number of all hosts, so a small one cannot set the clock back. If it is too small for a majority and differs from the confirmed time by 5 s,
+or if no time is confirmed yet, the background thread samples all hosts. With real processes, 8 commit times were 40 days early before the fix and none after it.
 
-**Test.** `PeerClocksTest.clusterClockOutvotesASlowMinorityOfNineHosts` is expected to fail. It takes 200 random samples, so it is marked as a race.
+**Rejected.** Concurrent name lookups on virtual threads: a slow resolver could block their carrier threads.
+
+**Test.** `PeerClocksTest.clusterClockOutvotesASlowMinorityOfNineHosts`, `confirmedClusterClockIsNeverBehindInGeneratedClusters`, `clusterClockCallsFivePeersWhileTheyAgreeWithTheConfirmedTime`.
+
+**Cost.** While clocks disagree or no time is confirmed, each member calls every running host up to once a second. No log entry waits for those calls.
