@@ -10,7 +10,7 @@
 
 **Test.** `GrowingDictionaryTest.namesALongListWithoutRetainingItsValues`. After 200 of the tester's lists, 24 MiB are live instead of 509.
 
-**Cost.** Each scan step encodes and hashes such a predicate; not measured. The number of cache entries is still bounded by the cache's size, not by the heap.
+**Cost.** Each scan step encodes and hashes such a predicate; not measured. The number of entries got its heap bound in [N956](bug-N956-index-entries-heap.md).
 
 **Retest** (independent model tester, query execution). Forty-four long IN and NOT IN lists that differed in one value, function or column, each run
 six times, matched PostgreSQL 15.

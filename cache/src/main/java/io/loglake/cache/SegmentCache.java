@@ -106,6 +106,7 @@ public final class SegmentCache implements AutoCloseable {
           BackgroundThreads.createFactory("cache-disk-write-"),
           (write, _) -> write.run());
   private final CacheCheckpointer checkpointer;
+  private final long maxIndexHeapBytes;
   private final long standbyRowsPerHousekeeping;
   private final long erasureIntervalMillis;
   private long lastErasureMillis;
@@ -133,6 +134,7 @@ public final class SegmentCache implements AutoCloseable {
             node.meterRegistry());
     largeBuildPermits = new Semaphore(1 + node.coreCount() / 4);
     replacementBudget = new ReplacementBudget(clock, node.coreCount());
+    maxIndexHeapBytes = node.heapBytes() / 16;
     indexSources = new IndexSources(node.heapBytes() / 100);
     standbyRowsPerHousekeeping =
         STANDBY_ROWS_PER_CORE_SECOND
@@ -262,6 +264,7 @@ public final class SegmentCache implements AutoCloseable {
     if (isHousekeepingDue) {
       dropUnusedTables();
       blocks.decayScores(MAINTENANCE_INTERVAL.multipliedBy(ROUNDS_PER_HOUSEKEEPING));
+      blocks.dropExcessIndexes(maxIndexHeapBytes);
       blocks.resizeTiers();
       blocks.planTiers();
       rounds.add(

@@ -234,7 +234,12 @@ public final class SegmentReader implements AutoCloseable {
         table.getIndexCosts().measureBuild(qualifiedKey, segment.getEstimatedRowCount(), builder);
     long cpuNanos = IndexCosts.getThreadCpuNanos() - buildNanos - startNanos;
     buildNanos += cpuNanos;
-    blocks.put(blockKey, block);
+    // A miss within the builder also loads the expected columns, which may include this block.
+    Block loaded = blocks.putIfAbsent(blockKey, block);
+    if (loaded != null) {
+      block.release();
+      return loaded;
+    }
 
     if (!hasRareColumn) {
       context.recordIndexBuild(cpuNanos);

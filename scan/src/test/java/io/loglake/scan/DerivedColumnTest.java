@@ -2,9 +2,15 @@ package io.loglake.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.cache.ReadContext;
 import io.loglake.cache.SegmentReader;
 import io.loglake.cache.TableCache;
+import io.loglake.cache.block.Block;
+import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.column.CachedColumn;
+import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.derived.Derivation;
+import io.loglake.cache.segment.Segment;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
@@ -236,6 +242,43 @@ class DerivedColumnTest {
     }
 
     assertThat(maxInputBytes.get()).isBetween(100_000L, 8L << 20);
+  }
+
+  @Test
+  void freesADerivedBlockThatAMissWithinItsBuildHasLoaded() {
+    TableCache cache = table.service.getCache().getTable(table.getSnapshot());
+    Column url = SCHEMA.getColumn(16);
+    Column derived =
+        cache.findDerivedColumn(new MeasuringDerivation(List.of(url), new AtomicLong()));
+    Segment segment =
+        cache
+            .getView(table.getSnapshot(), SHARDS.getFirst())
+            .getFileSets()
+            .getFirst()
+            .getSegments()
+            .getFirst();
+    ReadContext context = table.createReadContext();
+    try (var reader = new SegmentReader(segment, List.of(url), context, _ -> {})) {
+      reader.acquireBlocks(List.of(url));
+    }
+    cache.getBlocks().dropBlocks(segment.getBlocks(), BlockKey.Structure.RUNS::equals);
+
+    Block block;
+    try (var reader = new SegmentReader(segment, List.of(derived), context, _ -> {})) {
+      CachedColumn values = reader.getColumn(derived);
+      RowRanges rows = reader.getRuns().splitRows(100).getFirst();
+      assertThat(readText(values, rows)).isEqualTo(readText(reader.getColumn(url), rows));
+      block = cache.getBlocks().tryAcquire(segment.getBlocks(), segment.getBlockKey(derived));
+      block.release();
+    }
+    cache.getBlocks().dropGroup(segment.getBlocks());
+
+    assertThat(block.tryRetain()).as("the block is still referenced").isFalse();
+  }
+
+  private static List<List<Object>> readText(CachedColumn column, RowRanges rows) {
+    return Vectors.toRows(
+        List.of(DataType.VARCHAR), new Batch(List.of(column.readValues(rows)), rows.getRowCount()));
   }
 
   /** Returns its input, and records the size of the largest batch. */

@@ -305,13 +305,19 @@ public final class BlockCache implements AutoCloseable {
         cleanup -> {
           for (CacheEntry entry : group.entries.values()) {
             if (isDropped.test(entry.key)) {
-              entries.remove(entry);
-              removeBlock(entry, cleanup);
-              removeDiskCopy(entry, cleanup);
-              group.entries.remove(entry.key);
+              removeEntry(entry, cleanup);
             }
           }
         });
+  }
+
+  /**
+   * Removes the least requested indexes until the entries and keys of the rest take at most {@code
+   * maxHeapBytes}. The tiers' sizes do not bound those, because an index can be very small.
+   */
+  public void dropExcessIndexes(long maxHeapBytes) {
+    List<CacheEntry> excess = EvictionPolicy.listExcessIndexes(listEntries(), maxHeapBytes);
+    runLocked(cleanup -> excess.forEach(entry -> removeEntry(entry, cleanup)));
   }
 
   /**
@@ -356,10 +362,7 @@ public final class BlockCache implements AutoCloseable {
 
   /** Decides again which blocks belong on disk, and which indexes are worth building. */
   public void planTiers() {
-    List<CacheEntry> allEntries;
-    synchronized (this) {
-      allEntries = List.copyOf(entries);
-    }
+    List<CacheEntry> allEntries = listEntries();
 
     // Scans of a protected day join no pass, so passes then have few members.
     boolean protectsRecentBlocks = hasRecentBlocks() && keepsRecentBlocks();
@@ -521,6 +524,17 @@ public final class BlockCache implements AutoCloseable {
       action.accept(cleanup);
     }
     cleanup.forEach(Runnable::run);
+  }
+
+  private synchronized List<CacheEntry> listEntries() {
+    return List.copyOf(entries);
+  }
+
+  private void removeEntry(CacheEntry entry, List<Runnable> cleanup) {
+    entries.remove(entry);
+    removeBlock(entry, cleanup);
+    removeDiskCopy(entry, cleanup);
+    entry.group.entries.remove(entry.key, entry);
   }
 
   private CacheEntry addEntry(BlockGroup group, BlockKey key, long sizeBytes) {

@@ -26,5 +26,10 @@ public sealed interface BlockKey {
    * A block that a scan computes from other blocks of the segment. Keys must be equal only if the
    * blocks are.
    */
-  non-sealed interface Index extends BlockKey {}
+  non-sealed interface Index extends BlockKey {
+    /** Returns the heap of this key, which all segments share. */
+    default long estimateHeapBytes() {
+      return 128;
+    }
+  }
 }

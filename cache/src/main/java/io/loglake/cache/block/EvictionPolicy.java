@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,9 @@ record EvictionPolicy(boolean hasSharedScans) {
 
   /** During shared scans, the rest of the memory holds the shards of the open passes. */
   private static final double RESIDENT_SHARE = 0.6;
+
+  /** The heap of an entry with its block, its file's description and its nodes in hash tables. */
+  private static final int ENTRY_HEAP_BYTES = 512;
 
   /** The classes of blocks in memory, in the order of eviction. */
   enum Rank {
@@ -110,6 +114,32 @@ record EvictionPolicy(boolean hasSharedScans) {
       case NORMAL -> isRecent ? Rank.PROTECTED : Rank.NORMAL;
       case SHARED_SCAN -> isRecent ? Rank.RECENT_SHARED_SCAN : Rank.SHARED_SCAN;
     };
+  }
+
+  /**
+   * Returns the least requested of {@code entries} that are indexes beyond {@code maxHeapBytes}.
+   */
+  static List<CacheEntry> listExcessIndexes(List<CacheEntry> entries, long maxHeapBytes) {
+    List<CacheEntry> indexes =
+        entries.stream().filter(entry -> entry.key instanceof BlockKey.Index).toList();
+    if (countFittingIndexes(indexes, maxHeapBytes) == indexes.size()) {
+      return List.of();
+    }
+    indexes = sortEntries(indexes.stream(), entry -> -entry.score);
+    return indexes.subList(countFittingIndexes(indexes, maxHeapBytes), indexes.size());
+  }
+
+  private static int countFittingIndexes(List<CacheEntry> indexes, long maxHeapBytes) {
+    Set<BlockKey> chargedKeys = new HashSet<>();
+    long heapBytes = 0;
+    for (int index = 0; index < indexes.size(); index++) {
+      BlockKey.Index key = (BlockKey.Index) indexes.get(index).key;
+      heapBytes += ENTRY_HEAP_BYTES + (chargedKeys.add(key) ? key.estimateHeapBytes() : 0);
+      if (heapBytes > maxHeapBytes) {
+        return index;
+      }
+    }
+    return indexes.size();
   }
 
   /** Returns {@code candidates} in the order in which their files are deleted. */

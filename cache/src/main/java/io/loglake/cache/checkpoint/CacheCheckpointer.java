@@ -34,7 +34,7 @@ public final class CacheCheckpointer {
   private static final long MAX_MANIFEST_BYTES = 1 << 30;
 
   private final ManifestFile manifestFile;
-  private final long maxDictionaryBytes;
+  private final long maxManifestBytes;
   private final Clock clock;
   private final long startMillis;
   private final Map<Long, TableManifest> restorableTables = new ConcurrentHashMap<>();
@@ -47,8 +47,7 @@ public final class CacheCheckpointer {
   public CacheCheckpointer(Path manifestPath, long heapBytes, Clock clock) {
     this.clock = clock;
     // Encoding or decoding a manifest takes up to four times its size in the heap.
-    long maxManifestBytes = Math.min(heapBytes / 8, MAX_MANIFEST_BYTES);
-    maxDictionaryBytes = maxManifestBytes / 3;
+    maxManifestBytes = Math.min(heapBytes / 8, MAX_MANIFEST_BYTES);
     manifestFile = new ManifestFile(manifestPath, maxManifestBytes);
     startMillis = clock.millis();
     lastManifestMillis = startMillis;
@@ -108,10 +107,10 @@ public final class CacheCheckpointer {
 
   private void writeManifest(Collection<TableCache> tables) {
     lastManifestMillis = clock.millis();
-    ManifestBudget budget = new ManifestBudget(maxDictionaryBytes);
+    ManifestBudget budget = new ManifestBudget(maxManifestBytes);
     List<TableManifest> manifests =
         Stream.concat(
-                restorableTables.values().stream().map(table -> table.limitDictionaries(budget)),
+                restorableTables.values().stream().map(table -> table.limitSize(budget)),
                 tables.stream()
                     .filter(table -> !table.getShards().isEmpty())
                     .map(table -> TableManifest.describeTable(table, budget)))

@@ -1,14 +1,19 @@
 package io.loglake.cache.checkpoint;
 
+import io.loglake.cache.checkpoint.TableManifest.StoredSet;
 import io.loglake.cache.dictionary.StoredDictionary;
+import io.loglake.core.Json;
 import java.util.List;
 
-/** Limits the total JSON size of the dictionaries in one manifest. Not thread-safe. */
+/** Limits the JSON size of the dictionaries and the file sets in one manifest. Not thread-safe. */
 final class ManifestBudget {
-  private long remainingBytes;
+  private long remainingDictionaryBytes;
+  private long remainingSetBytes;
 
-  ManifestBudget(long maxBytes) {
-    remainingBytes = maxBytes;
+  /** Leaves a sixth of {@code maxManifestBytes} for the definitions of the columns. */
+  ManifestBudget(long maxManifestBytes) {
+    remainingDictionaryBytes = maxManifestBytes / 3;
+    remainingSetBytes = maxManifestBytes / 2;
   }
 
   /**
@@ -16,10 +21,20 @@ final class ManifestBudget {
    */
   List<StoredDictionary> admitDictionaries(List<StoredDictionary> dictionaries) {
     long jsonBytes = dictionaries.stream().mapToLong(StoredDictionary::estimateJsonBytes).sum();
-    if (jsonBytes > remainingBytes) {
+    if (jsonBytes > remainingDictionaryBytes) {
       return List.of();
     }
-    remainingBytes -= jsonBytes;
+    remainingDictionaryBytes -= jsonBytes;
     return dictionaries;
+  }
+
+  /** Charges {@code set}, or returns false if it does not fit. */
+  boolean tryAdmitSet(StoredSet set) {
+    int jsonBytes = Json.encode(set).length;
+    if (jsonBytes > remainingSetBytes) {
+      return false;
+    }
+    remainingSetBytes -= jsonBytes;
+    return true;
   }
 }

@@ -62,7 +62,7 @@ record TableManifest(
     List<StoredSet> sets = new ArrayList<>();
     for (ShardCache shard : table.getShards().values()) {
       for (FileSet set : shard.listCompactedSets()) {
-        sets.add(
+        StoredSet stored =
             new StoredSet(
                 shard.getShard(),
                 set.getFiles().stream().map(DataFile::path).toList(),
@@ -70,7 +70,10 @@ record TableManifest(
                 set.getSegments().stream()
                     .filter(segment -> segment.getOrigin() != null)
                     .map(segment -> describeSegment(segment, codecs))
-                    .toList()));
+                    .toList());
+        if (budget.tryAdmitSet(stored)) {
+          sets.add(stored);
+        }
       }
     }
     // Dictionaries only grow, so copies taken after the list of blocks have all their codes.
@@ -99,12 +102,12 @@ record TableManifest(
             .toList());
   }
 
-  /** Returns a copy without the dictionaries that exceed {@code budget}. */
-  TableManifest limitDictionaries(ManifestBudget budget) {
+  /** Returns a copy without the sets and dictionaries that exceed {@code budget}. */
+  TableManifest limitSize(ManifestBudget budget) {
     return new TableManifest(
         tableId,
         erasedVersion,
-        sets,
+        sets.stream().filter(budget::tryAdmitSet).toList(),
         columns.stream()
             .map(
                 stored ->

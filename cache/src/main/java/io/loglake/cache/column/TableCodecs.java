@@ -57,7 +57,12 @@ public final class TableCodecs {
   }
 
   private record GenerationIndex(Generation generation, BlockKey.Index index)
-      implements BlockKey.Index {}
+      implements BlockKey.Index {
+    @Override
+    public long estimateHeapBytes() {
+      return index.estimateHeapBytes();
+    }
+  }
 
   public TableCodecs(DictionaryBudget budget, Clock clock, int keyFieldId) {
     this.budget = budget;

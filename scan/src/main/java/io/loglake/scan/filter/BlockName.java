@@ -22,7 +22,7 @@ public record BlockName(int hash, List<Object> parts) implements BlockKey.Index 
   /** Equal names are one object, so that a block lookup does not compare their parts. */
   private static final Interner<BlockName> NAMES = Interner.newWeakInterner();
 
-  /** A name lives as long as its blocks, and no budget counts its heap. */
+  /** A name lives as long as its blocks, and takes heap from the budget of all indexes. */
   private static final int MAX_PART_BYTES = 4096;
 
   public static BlockName of(Object... parts) {
@@ -62,6 +62,11 @@ public record BlockName(int hash, List<Object> parts) implements BlockKey.Index 
       }
       default -> addToDigest(hasher.putChar('O'), value.getClass().getName() + ":" + value);
     }
+  }
+
+  @Override
+  public long estimateHeapBytes() {
+    return ExpressionSizes.estimateHeapBytes(parts);
   }
 
   @Override

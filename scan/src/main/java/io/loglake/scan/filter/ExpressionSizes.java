@@ -12,11 +12,12 @@ public final class ExpressionSizes {
 
   private ExpressionSizes() {}
 
-  /** {@code value} is an expression, the value of a literal, or a collection of those. */
+  /** {@code value} is an expression, a name, the value of a literal, or a collection of those. */
   public static long estimateHeapBytes(@Nullable Object value) {
     return OBJECT_BYTES
         + switch (value) {
           case Call call -> estimateHeapBytes(call.arguments());
+          case BlockName name -> name.estimateHeapBytes();
           case Literal literal -> estimateHeapBytes(literal.value());
           case Collection<?> elements -> {
             long bytes = 0;
