@@ -11,6 +11,6 @@
 
 **Fix.** fd631468 was reverted, because these statements are more common than N119's. Another attempt must derive predicates through the sort, and let the stored rows spill.
 
-**Test.** `StatementComparisonTest.evaluatesTheSubqueryOfALimitedLookupOnlyForItsKey` for N770. N771 has none.
+**Test.** `StatementComparisonTest.evaluatesTheSubqueryOfALimitedLookupOnlyForItsKey` for N770. `LimitedSubqueryMemoryTest` for N771; it fails with `53200` if fd631468 is applied again.
 
 **Cost.** N119's remainder is open again.
