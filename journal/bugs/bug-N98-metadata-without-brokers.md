@@ -16,7 +16,9 @@ commit one transaction with offsets, and restart the group's coordinator with a 
 Ten restarts of all nodes under load did not show it.
 
 Listing fenced brokers in every response removed the stall in that case, and was rejected: all clients would keep sending metadata
-and admin requests to nodes that are down or deposed. Apache Kafka omits them too. No test shows this, because `kcat`, the only
-librdkafka client of the tests, cannot be driven through these steps.
+and admin requests to nodes that are down or deposed. Apache Kafka omits them too.
+
+`LibrdkafkaTransactionTest`, an expected failure, shows the hang with librdkafka 2.14.1 and three brokers. Stopping the coordinator is enough; it need not return.
+A restart of another broker causes no hang, and a new producer commits after the coordinator's restart.
 
 **Retest** (independent model tester, Kafka and ingest). None of 32 librdkafka producers stalled in four restarts of the only Kafka node.

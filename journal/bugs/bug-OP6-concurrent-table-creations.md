@@ -16,3 +16,4 @@ Comparing two states would miss a user or table that was created and dropped aga
 
 **Limit.** A commit that fails for another reason still leaves its empty topics, which a repetition uses (`SourceTopicTest.leavesNoTopicOfAFailedTransaction`, expected to fail).
 Deleting them is unsafe. Kafka cannot delete a topic only if it is empty, so a record that a waiting producer has just sent would be lost; another transaction may be about to commit a table on it; and a commit that reports `58030` may have succeeded.
+A later review found no small, safe fix either: creating the topics after the commit would expose a table without its topic, and would change the recovery from a crash between the two.

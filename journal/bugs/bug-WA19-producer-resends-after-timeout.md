@@ -22,7 +22,8 @@ Answering a gap with a retriable error might avoid the new epoch. That was not t
 
 **Fix.** No broker can recognize the resent records. The manual names the producer settings that prevent it.
 
-**Test.** None can show it. The fault is the client's decision to resend under a new epoch. A scripted resend is, for a broker, a producer that sends equal records twice, and storing both is right.
+**Test.** `ClientsTest.storesARecordOnceAfterAnEarlierOneOfLibrdkafkaTimesOut`, an expected failure, runs librdkafka 2.14.1 behind a proxy that drops the responses of one connection.
+One record times out, and a later one, which has time left, is stored twice. With the responses forwarded, it is stored once.
 The case without a timeout appeared once and could not be repeated, and the manual's settings exclude the other.
 
 **Cost.** Without a timeout, a producer's queue fills during an outage and then blocks the application.

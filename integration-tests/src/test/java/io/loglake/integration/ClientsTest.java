@@ -1,6 +1,7 @@
 package io.loglake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.loglake.catalog.CatalogSnapshot;
@@ -11,6 +12,7 @@ import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TimeRange;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.SqlConnections;
+import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -117,6 +119,68 @@ class ClientsTest {
         .requireSuccess()
         .lines()
         .toList();
+  }
+
+  /**
+   * A proxy drops the responses of one connection. The first record on it times out, and the
+   * producer sends the second again under a new epoch.
+   */
+  @Test
+  @ExpectedFailure(value = "WA19", message = "but was: [\"2\"]")
+  void storesARecordOnceAfterAnEarlierOneOfLibrdkafkaTimesOut() throws SQLException {
+    cluster.execute("CREATE TABLE resent (id BIGINT) WITH (kafka_partitions = '1')");
+    Programs.run(
+            List.of(
+                Programs.REPOSITORY_ROOT.resolve(".tools/drivers/bin/python").toString(),
+                "-",
+                cluster.getStatus().kafka()),
+            """
+            import contextlib, socket, struct, sys, threading, time
+            from confluent_kafka import Producer
+
+            host, port = sys.argv[1].rsplit(':', 1)
+            listener = socket.create_server((host, 0))
+            proxy_port = listener.getsockname()[1]
+            clients, silenced_clients = [], []
+
+            def forward_frames(source, destination):
+                with contextlib.suppress(OSError), source.makefile('rb') as stream:
+                    while header := stream.read(4):
+                        frame = stream.read(int.from_bytes(header))
+                        # Metadata must advertise the proxy.
+                        frame = frame.replace(*(host.encode() + struct.pack('>i', number) for number in (int(port), proxy_port)))
+                        if destination not in silenced_clients:
+                            destination.sendall(header + frame)
+
+            def accept_connections():
+                while True:
+                    client, server = listener.accept()[0], socket.create_connection((host, port))
+                    clients.append(client)
+                    for sockets in (client, server), (server, client):
+                        threading.Thread(target=forward_frames, args=sockets, daemon=True).start()
+
+            threading.Thread(target=accept_connections, daemon=True).start()
+            producer = Producer({'bootstrap.servers': f'{host}:{proxy_port}', 'enable.idempotence': True, 'message.timeout.ms': 10_000})
+
+            def produce_record(record_id):
+                producer.produce('resent', '{"id": %d}' % record_id)
+
+            produce_record(1)
+            producer.flush()
+            silenced_clients.extend(clients)
+            produce_record(2)
+            time.sleep(8)
+            produce_record(3)
+            producer.flush()
+            """)
+        .requireSuccess();
+    cluster.produce("resent", List.of("{\"id\": 4}"));
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> !cluster.queryRows("SELECT id FROM resent WHERE id = 4").isEmpty());
+
+    assertThat(cluster.queryRows("SELECT count(*) FROM resent WHERE id = 3"))
+        .isEqualTo(List.of("1"));
   }
 
   @Test
