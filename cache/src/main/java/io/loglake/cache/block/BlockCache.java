@@ -142,12 +142,8 @@ public final class BlockCache implements AutoCloseable {
     memory.capacityBytes = limits.memoryBytes;
     disk = new Tier();
     diskTier = new DiskTier(directory, restorableFileNames);
-    Gauge.builder("loglake.cache.memory.bytes", memory, tier -> tier.usedBytes).register(registry);
-    Gauge.builder("loglake.cache.memory.capacity.bytes", memory, tier -> tier.capacityBytes)
-        .register(registry);
-    Gauge.builder("loglake.cache.disk.bytes", disk, tier -> tier.usedBytes).register(registry);
-    Gauge.builder("loglake.cache.disk.capacity.bytes", disk, tier -> tier.capacityBytes)
-        .register(registry);
+    memory.registerGauges("loglake.cache.memory", registry);
+    disk.registerGauges("loglake.cache.disk", registry);
     Gauge.builder("loglake.cache.pinned.bytes", this, BlockCache::measurePinnedBytes)
         .register(registry);
     Gauge.builder("loglake.cache.resident.bytes", BlockMemory::getResidentBytes).register(registry);
@@ -697,11 +693,5 @@ public final class BlockCache implements AutoCloseable {
 
   private static long getDiskCharge(long sizeBytes) {
     return sizeBytes + DiskTier.FILE_OVERHEAD_BYTES;
-  }
-
-  /** The size of one tier. Writers lock the cache. */
-  private static final class Tier {
-    volatile long capacityBytes;
-    volatile long usedBytes;
   }
 }
