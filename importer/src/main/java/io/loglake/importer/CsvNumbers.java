@@ -66,12 +66,6 @@ final class CsvNumbers {
   /** Each column's count of values with a certain decimal point, less those with a comma. */
   private final Map<Column, Long> pointMargins = new IdentityHashMap<>();
 
-  /** The columns whose latest certain decimal mark is a comma. */
-  private final Set<Column> lastCommaColumns = Sets.newIdentityHashSet();
-
-  /** The columns with two successive decimal commas, or with points between thousands. */
-  private final Set<Column> systematicCommaColumns = Sets.newIdentityHashSet();
-
   private final MixedDecimalMarkDetector mixedMarkDetector;
 
   CsvNumbers(
@@ -166,8 +160,7 @@ final class CsvNumbers {
             description
                 + " may have a decimal point, because the file has no decimal comma; pass --decimal-point instead of --decimal-comma, or remove the thousands separators");
       }
-    } else if (commaColumnNames.contains(column.name())
-        || systematicCommaColumns.contains(column)) {
+    } else if (commaColumns.contains(column)) {
       throw file.createError(
           description
               + " may have a thousands separator, because the column has commas too; if so, pass --decimal-comma, else correct the values with a comma");
@@ -200,15 +193,11 @@ final class CsvNumbers {
     }
     pointColumns.add(column);
     pointMargins.merge(column, 1L, Long::sum);
-    lastCommaColumns.remove(column);
     mixedMarkDetector.addPointValue(column, lineNumber);
   }
 
   private void addCommaValue(Column column, String cell, long lineNumber) {
     pointMargins.merge(column, -1L, Long::sum);
-    if (!lastCommaColumns.add(column) || cell.contains(".")) {
-      systematicCommaColumns.add(column);
-    }
     mixedMarkDetector.addCommaValue(column, cell, lineNumber);
     if (commaColumns.add(column)) {
       String problem =

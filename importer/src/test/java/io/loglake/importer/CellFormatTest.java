@@ -278,11 +278,15 @@ class CellFormatTest {
         .hasMessageContaining("1.250 in column amount");
   }
 
+  /** The same bytes could be an export with decimal commas before one with decimal points. */
   @Test
-  void rejectsOnlyAMistypedCommaInAColumnWithThreeDecimalPlaces() throws IOException {
+  void namesTheCorrectionOfAMistypedCommaInAColumnWithThreeDecimalPlaces() throws IOException {
     String text = "id,amount/1,1.255/2,\"12,5\"/3,0.125/4,3.5/5,7.25".replace('/', '\n');
 
-    assertThat(readColumn("amount", text)).containsExactly(1.255, 0.125, 3.5, 7.25);
+    assertThatThrownBy(() -> readColumn("amount", text))
+        .hasMessageContainingAll("1.255 in column amount", "else correct the values with a comma");
+    assertThat(readColumn("amount", text.replace("12,5", "12.5")))
+        .containsExactly(1.255, 12.5, 0.125, 3.5, 7.25);
   }
 
   @ParameterizedTest
@@ -290,10 +294,10 @@ class CellFormatTest {
       strings = {
         "1.0;2.5/2.0;3.5/id;amount/12,00;980/20;1.250",
         "1.0;2.5/2.0;3.5/amount;id/980;12,00/7,250;20",
-        "1;2.5/2;3.5/3;4.5/id;amount/4;12,5/5;1.250",
-        "4;12,5/5;1.250/id;amount/1;2.5/2;3.5/3;4.5",
-        "1;2.5/2;3.5/3;4.5/id;amount/4;12,5/id;amount/5;1.250",
-        "5;1.250/id;amount/1;2.5/2;3.5/3;4.5/id;amount/4;12,5",
+        "1.5;2/2.5;3/3.5;4/id;amount/4,5;12/5;1.250",
+        "4,5;12/5;1.250/id;amount/1.5;2/2.5;3/3.5;4",
+        "1.5;2/2.5;3/3.5;4/id;amount/4,5;12/id;amount/5;1.250",
+        "5;1.250/id;amount/1.5;2/2.5;3/3.5;4/id;amount/4,5;12",
         "1.0;2.5/2.0;3.5/3.0;4/12,00;980/20;1.250/13,00;5",
         "1.0;2.5/2.0;3.5/3.0;4/20;7,250/12,00;980/13,00;5/4.0;1"
       })
@@ -307,6 +311,9 @@ class CellFormatTest {
       strings = {
         "1.250/2.500/12,5",
         "1.250/3.5/12,5",
+        "2.5/3.5/7.25/12,5/1.250",
+        "12,5/2.5/1.250/13,5/3.5/4.5",
+        "2.5/3.5/4.5/12,5/1.250/2.5",
         "1.250/2.5/3.5/4.5/12,5/13,5",
         "1.250/2.5/3.5/4.5/1.234,5",
         "1.250/2.5/3.5/4.5/2.000.000"
@@ -322,8 +329,6 @@ class CellFormatTest {
       value = {
         "1;2.5/id;amount/2;1.250 | [2.5, 1.25]",
         "1;2.5/id;amount/2;7,250 | [2.5, 7250.0]",
-        "1;2.5/2;3.5/3;1.250/4;12,5 | [2.5, 3.5, 1.25]",
-        "1;12,5/2;2.5/3;1.250/4;13,5/5;3.5/6;4.5 | [2.5, 1.25, 3.5, 4.5]",
         "1.0;1.250/2,0;1.500/3,0;1.750/4.0;2.250/5.0;2 | [1.25, 2.25, 2.0]",
         "1.0;1.250/2.0;3/id;amount/3,0;4 | [1.25, 3.0]",
         "1.0;2/2,0;3/3.0;4/id;amount/4;1.250 | [2.0, 4.0, 1.25]"
