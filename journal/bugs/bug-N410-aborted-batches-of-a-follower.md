@@ -15,10 +15,13 @@ accepted as not yet compacted. The producer's next commit marker then confirms t
 **Second failed attempt.** A transactional batch was omitted only if another replica's response proved, against any one corrupt header, that log compaction had removed it. The premise was that a removed batch is aborted or superseded.
 But the stale replica's cleaner takes the aborted records for committed, and removes the committed ones with their keys. The table then had no row for those keys ([N740](bug-N740-stale-replica-hid-committed-batches.md)), so this was reverted too.
 
-**Fix.** A transactional batch before a gap is read if a majority of the in-sync replicas has it, and omitted if a majority has removed or aborted it.
+**Fix.** A transactional batch before a gap is read if at least half of the in-sync replicas have it, and omitted if a majority has removed or aborted it.
 [N683](bug-N683-stale-follower-skips-committed-batch.md) describes the vote, its cost and its tests.
 
 **Test.** `CompactedReplicaTest.hidesATransactionalBatchThatAnotherReplicaHasRemoved` and `hidesATransactionalBatchThatOnlyTheLeaderHas` have two replicas, and are expected to fail. Its `keeps...` tests cover the losses of both failed attempts.
+
+**Two replicas, or a stale majority, cannot tell.** One side has a transactional batch before a gap, and the other lacks it. That is also the state of intact replicas
+after one cleaner has removed a superseded batch. Stopping there was N544, and omitting the batch was N740. N683 has the argument against stopping on conflicting evidence.
 
 **No reader of one replica can tell.** That replica has batch X, a gap, and then batch T and a commit marker of the same producer.
 

@@ -13,14 +13,28 @@
 
 **Fix.** `ReplicaVote` compares the responses of three or more in-sync replicas, after the headers are confirmed.
 
-- A response may pass over another replica's batch, or have a rewritten one, only if a majority lacks as many records. Otherwise another replica serves the batch. This holds for batches outside transactions too.
-- A transactional batch before a gap is read if a majority has it, and omitted if a majority has removed or aborted it. One stale or corrupt replica has one vote, so it decides neither.
+- A response may pass over another replica's batch, or have a rewritten one, only if a majority lacks each of the omitted records ([N810](bug-N810-vote-on-record-counts.md)). Otherwise another replica serves the batch. This holds for batches outside transactions too.
+- A transactional batch before a gap is read if at least half have it, and omitted if a majority has removed or aborted it. One stale or corrupt replica has one vote, so it decides neither.
 - If three responses of one replica get no majority, the position is read again without a vote. An unreadable replica therefore stalls nothing.
 
 **Cost.** A compacted range is fetched from up to three replicas, and up to four times while an in-sync replica is unreadable. A log without gaps or rewritten batches needs no further fetch.
 Two stale replicas of three outvote the intact one, even if it leads. Its committed batch is then always omitted; without the vote, it was read if it began a response.
 
-**What remains.** Fewer than three readable replicas, and a stale majority. The vote also compares record counts and not keys, so it can accept the stale replica's version of a batch if an intact replica has removed as many other records from it.
+**What remains.** Fewer than three readable replicas, and a stale majority. The vote is also abandoned if every version of a batch lacks a record that a majority has.
+By the code, expired tombstones can cause that; no test shows it.
+
+**Why a stale majority has no complete fix.** The leader has `0:a 1:C 3:commit 8:T 9:commit`, and both followers `0:a 3:commit 4:X 8:T 9:commit`. Two histories leave these headers:
+
+- C committed. X updated its keys and aborted, and both followers missed that marker. C must be read, and X omitted.
+- C aborted at offset 2, and only the leader missed that marker. X committed, and the leader's cleaner has removed it as superseded. C must be omitted.
+
+Only a later record with the key of X tells them apart. It can be anywhere up to the end of the log, so the writer would need an index of all keys.
+
+Stopping on a conflict is no fix either. A batch that only some replicas have occurs without any fault, and a stop there was [N544](bug-N544-superseded-batch-taken-for-aborted.md).
+A stop where each side has a record that the other lacks would stop partitions with one stale replica, which are now exact. It would also miss the loss whenever X is beyond the response that lacks C.
+
+**Not tried.** A response could be forbidden to pass over a batch that any replica proves committed, by having no transaction or no gap before its commit marker.
+That keeps only batches that the stale replicas removed whole, and only if the intact replica is among the first two that are asked. The aborted rows and the loss in partly compacted batches would stay.
 
 **Test.** `CompactedReplicaTest.keepsACommittedBatchThatAStaleFollowerLacksWithinAResponse`, the generated `readsCurrentBatchesAndNoAbortedOneDespiteOneFaultyReplica`, and `ReplicaVoteTest`.
 `keepsACommittedBatchThatTwoStaleFollowersHaveRemoved` is expected to fail.

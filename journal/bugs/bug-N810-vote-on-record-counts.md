@@ -1,17 +1,22 @@
-# N810: the replicas' vote accepts a stale version of a partly compacted batch
+# N810: the replicas' vote accepted a stale version of a partly compacted batch
 
-**State.** Open. In some layouts it is a regression of the fix for [N683](bug-N683-stale-follower-skips-committed-batch.md).
+**State.** Fixed. In some layouts it was a regression of the fix for [N683](bug-N683-stale-follower-skips-committed-batch.md), which lists the cases that no vote decides.
 
 **Found by.** An independent model tester of that fix, on three real brokers.
 
 **How it showed.** The stale replica had 60 records of a batch, and both intact ones the same other 50. The table lacked 40 current records, without an error.
 
-**Cause.** `ReplicaVote.acceptsRemovals` compares record counts, and reads the last response.
+**Cause.** `ReplicaVote.acceptsRemovals` compared record counts.
 
-**Why the vote stays.** In 26 topics that were built to defeat it, 15 lost records and none had aborted rows. Without it, 12 lost records and 19 had aborted rows. It also fixes the plain cases of N410 and N683.
-In the tester's final layout, however, four of six topics were exact without it.
+**Fix.** Each offset has its own vote: a version is accepted only if a majority lacks each record that it lacks.
 
-**Fix left to try.** Vote on record offsets: accept a version only if a majority lacks each offset that it lacks. That needs the records of each rewritten batch to be decompressed.
-Rejecting a version when a majority has another count fails if the intact replicas are at different stages.
+**Rejected.** Rejecting a version when a majority has another count fails if the intact replicas are at different stages.
+Removing the vote: of 26 topics that were built to defeat it, 12 then lost records and 19 had aborted rows.
 
-**Test.** `ReplicaVoteTest.rejectsAVersionThatLacksARecordOfTheMajority` is expected to fail.
+**Cost.** The writer decompresses each partly compacted batch once more for each response that has it. This was not timed.
+
+**Test.** `ReplicaVoteTest.rejectsAVersionThatLacksARecordOfTheMajority`, and `StaleReplicaTest`, which generates three to five replicas with a stale minority.
+Before the fix, 47 of 2,000 seeds lost a current record or saved an aborted one. The other causes among them were [N940](bug-N940-cleared-marker-index-skips-vote.md),
+[N941](bug-N941-marker-index-of-another-replica.md) and [N942](bug-N942-vote-of-four-or-five-replicas.md). Now none of 10,000 does. Its model has no tombstones and no emptied batches.
+
+On three real brokers with the layout above, two of six replica orders lost 40 records before the fix, and none after it. The stale replica must be the first follower that is asked.

@@ -414,7 +414,7 @@ public final class BatchFetcher implements AutoCloseable {
       cursor.vote.recordResponse(node.id(), validated.batches());
     }
     if (checksMarkers) {
-      validated = markers.confirmByMarkers(cursor, validated);
+      validated = markers.confirmByMarkers(cursor, node, validated);
       if (cursor.pendingProbe != null) {
         return;
       }

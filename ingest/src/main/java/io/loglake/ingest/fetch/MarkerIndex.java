@@ -3,9 +3,11 @@ package io.loglake.ingest.fetch;
 import io.loglake.ingest.fetch.FetchResult.SourceBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,9 @@ final class MarkerIndex {
   private final Map<Long, TransactionStart> startsByProducerId = new HashMap<>();
 
   private final List<MissingMarker> missingMarkers = new ArrayList<>();
+
+  /** The replicas whose responses may have contributed to the range. */
+  private final Set<Integer> nodeIds = new HashSet<>();
 
   private long startOffset;
   private long endOffset;
@@ -57,6 +62,7 @@ final class MarkerIndex {
     outcomesByProducerId.clear();
     startsByProducerId.clear();
     missingMarkers.clear();
+    nodeIds.clear();
     endOffset = startOffset;
     lastGapOffset = -1;
   }
@@ -82,8 +88,17 @@ final class MarkerIndex {
     }
   }
 
+  void addReplica(int nodeId) {
+    nodeIds.add(nodeId);
+  }
+
+  boolean hasSeveralReplicas() {
+    return nodeIds.size() > 1;
+  }
+
+  /** Also returns true if {@code offset} is beyond the range, as after {@link #clearMarkers}. */
   boolean hasGapAfter(long offset) {
-    return lastGapOffset > offset;
+    return lastGapOffset > offset || offset >= endOffset;
   }
 
   /** Returns null unless the range has the marker of the record at {@code recordOffset}. */

@@ -31,14 +31,25 @@ final class MarkerVerifier {
    * The unconfirmed batches are fetched again. If they are the majority, a {@link
    * HeaderProbe.MarkerSearch} starts instead.
    */
-  ValidatedBatches confirmByMarkers(Cursor cursor, ValidatedBatches validated) {
+  ValidatedBatches confirmByMarkers(Cursor cursor, Node node, ValidatedBatches validated) {
     MarkerIndex markers = getMarkers(cursor);
     markers.moveStartOffset(cursor.offset);
+    markers.addReplica(node.id());
     ValidatedBatches confirmed = validated.confirmByMarkers(markers);
     int confirmedCount = confirmed.batches().size();
     if (confirmed.error() != null) {
+      boolean mayLackAbortMarker =
+          confirmedCount == 0
+              && markers.hasSeveralReplicas()
+              && validated.batches().stream()
+                  .limit(1)
+                  .anyMatch(batch -> !batch.isVisible() && mayLackMarker(cursor, batch.header()));
       // A contradicting marker may be from a log that Kafka has truncated since.
       markers.clearMarkers();
+      if (mayLackAbortMarker) {
+        // Another replica's log compaction may have removed the marker, so only this log decides.
+        return confirmByMarkers(cursor, node, validated);
+      }
     } else if (2 * confirmedCount < validated.batches().size()) {
       RecordBatch next = validated.batches().get(confirmedCount).header();
       cursor.pendingProbe =
@@ -57,6 +68,7 @@ final class MarkerVerifier {
     ValidatedBatches validated =
         ValidatedBatches.splitRecords(records, List.of(), search.offset(), true, allowsGaps);
     MarkerIndex markers = getMarkers(cursor);
+    markers.addReplica(node.id());
     markers.addBatches(validated.batches());
     if (markers.findOutcome(search.producerId(), search.recordOffset()) != null) {
       return;

@@ -167,6 +167,7 @@ final class ReplicaProber {
       Cursor cursor, Node node, List<FetchResult.SourceBatch> batches) {
     List<FetchResult.SourceBatch> decided =
         cursor.vote.decideBatches(
+            node.id(),
             batches,
             replicas.countInSyncReplicas(cursor),
             header -> markers.mayLackMarker(cursor, header));

@@ -2,15 +2,17 @@ package io.loglake.ingest.fetch;
 
 import io.loglake.ingest.fetch.FetchResult.SourceBatch;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /**
  * Lets a majority of the in-sync replicas decide which batches of a compacted log are read. A
@@ -24,17 +26,20 @@ final class ReplicaVote {
   /** Each replica has been asked this many times before the vote is abandoned. */
   private static final int MAX_REJECTION_COUNT = 2;
 
-  /** The visible records in each replica's response at the position, by base offset. */
-  private final Map<Integer, NavigableMap<Long, Integer>> recordCountsByNodeId = new HashMap<>();
+  /** The offset deltas of the visible records in each replica's response, by base offset. */
+  private final Map<Integer, NavigableMap<Long, BitSet>> recordsByNodeId = new HashMap<>();
 
   private final Map<Integer, Integer> rejectionCountsByNodeId = new HashMap<>();
   private boolean isAbandoned;
 
   void recordResponse(int nodeId, List<SourceBatch> batches) {
     if (!batches.isEmpty()) {
-      NavigableMap<Long, Integer> recordCounts = new TreeMap<>();
-      batches.forEach(batch -> recordCounts.put(batch.header().baseOffset(), countRecords(batch)));
-      recordCountsByNodeId.put(nodeId, recordCounts);
+      NavigableMap<Long, BitSet> records = new TreeMap<>();
+      try (BufferSupplier buffers = BufferSupplier.create()) {
+        batches.forEach(
+            batch -> records.put(batch.header().baseOffset(), readOffsetDeltas(batch, buffers)));
+      }
+      recordsByNodeId.put(nodeId, records);
     }
   }
 
@@ -42,10 +47,14 @@ final class ReplicaVote {
    * Returns the leading {@code batches} that a majority accepts, with those that it has removed or
    * aborted made invisible. Returns none if another replica must be asked.
    *
+   * @param nodeId the replica whose last recorded response has {@code batches}
    * @param mayLackMarker whether a batch may have the outcome of a later transaction
    */
   List<SourceBatch> decideBatches(
-      List<SourceBatch> batches, int replicaCount, Predicate<RecordBatch> mayLackMarker) {
+      int nodeId,
+      List<SourceBatch> batches,
+      int replicaCount,
+      Predicate<RecordBatch> mayLackMarker) {
     if (isAbandoned || replicaCount < MIN_REPLICA_COUNT) {
       return batches;
     }
@@ -53,14 +62,17 @@ final class ReplicaVote {
     long startOffset = Long.MIN_VALUE;
     for (SourceBatch batch : batches) {
       RecordBatch header = batch.header();
-      if (!acceptsRemovals(batch, startOffset, replicaCount)) {
+      BitSet records =
+          getRecords(Objects.requireNonNull(recordsByNodeId.get(nodeId)), header.baseOffset());
+      if (!acceptsRemovals(header, records, startOffset, replicaCount)) {
         break;
       }
-      if (countRecords(batch) == 0
+      // Half of the replicas include an intact one, so a tie needs no further vote.
+      if (records.isEmpty()
           || !mayLackMarker.test(header)
-          || hasMajority(header.baseOffset(), count -> count > 0, replicaCount)) {
+          || 2 * countVotes(header.baseOffset(), other -> !other.isEmpty()) >= replicaCount) {
         decided.add(batch);
-      } else if (hasMajority(header.baseOffset(), count -> count == 0, replicaCount)) {
+      } else if (hasMajority(header.baseOffset(), BitSet::isEmpty, replicaCount)) {
         decided.add(new SourceBatch(header, batch.bytes(), false, null, true));
       } else {
         break;
@@ -68,7 +80,7 @@ final class ReplicaVote {
       startOffset = header.nextOffset();
     }
     boolean needsResponse =
-        decided.size() < batches.size() && recordCountsByNodeId.size() < MIN_REPLICA_COUNT;
+        decided.size() < batches.size() && recordsByNodeId.size() < MIN_REPLICA_COUNT;
     return needsResponse ? List.of() : decided;
   }
 
@@ -79,40 +91,73 @@ final class ReplicaVote {
   }
 
   void clearResponses() {
-    recordCountsByNodeId.clear();
+    recordsByNodeId.clear();
     rejectionCountsByNodeId.clear();
     isAbandoned = false;
   }
 
   /**
-   * Returns whether a majority also lacks the records that {@code batch} lacks, and the batches
-   * that any replica has from {@code startOffset} to it.
+   * Returns whether a majority also lacks each record of {@code header} that is not in {@code
+   * records}, and the batches that any replica has from {@code startOffset} to it.
    */
-  private boolean acceptsRemovals(SourceBatch batch, long startOffset, int replicaCount) {
-    RecordBatch header = batch.header();
-    int recordCount = countRecords(batch);
+  private boolean acceptsRemovals(
+      RecordBatch header, BitSet records, long startOffset, int replicaCount) {
     boolean mayLackRecords = !header.isControlBatch() && HeaderConfirmation.isRewritten(header);
-    return (!mayLackRecords
-            || hasMajority(header.baseOffset(), count -> count <= recordCount, replicaCount))
-        && recordCountsByNodeId.values().stream()
-            .flatMap(counts -> counts.subMap(startOffset, header.baseOffset()).entrySet().stream())
-            .filter(skipped -> skipped.getValue() > 0)
-            .allMatch(skipped -> hasMajority(skipped.getKey(), count -> count == 0, replicaCount));
+    // A gap is confirmed by a second response, but two of five replicas may both be stale.
+    boolean needsQuorum =
+        mayLackRecords || (header.baseOffset() > startOffset && recordsByNodeId.size() > 1);
+    return (!needsQuorum || hasMajority(header.baseOffset(), _ -> true, replicaCount))
+        && (!mayLackRecords || acceptsVersion(header.baseOffset(), records, replicaCount))
+        && recordsByNodeId.values().stream()
+            .flatMap(
+                response -> response.subMap(startOffset, header.baseOffset()).entrySet().stream())
+            .filter(skipped -> !skipped.getValue().isEmpty())
+            .allMatch(skipped -> hasMajority(skipped.getKey(), BitSet::isEmpty, replicaCount));
+  }
+
+  /** Each record has its own vote, because a stale replica removes others than an intact one. */
+  private boolean acceptsVersion(long baseOffset, BitSet records, int replicaCount) {
+    var omitted = new BitSet();
+    recordsByNodeId.values().forEach(response -> omitted.or(getRecords(response, baseOffset)));
+    omitted.andNot(records);
+    return omitted.stream()
+        .allMatch(delta -> hasMajority(baseOffset, other -> !other.get(delta), replicaCount));
+  }
+
+  private boolean hasMajority(long baseOffset, Predicate<BitSet> recordFilter, int replicaCount) {
+    return 2 * countVotes(baseOffset, recordFilter) > replicaCount;
   }
 
   /** A replica whose response ends before {@code baseOffset} abstains. */
-  private boolean hasMajority(long baseOffset, IntPredicate recordCountFilter, int replicaCount) {
-    long voteCount =
-        recordCountsByNodeId.values().stream()
-            .filter(counts -> counts.lastKey() >= baseOffset)
-            .mapToInt(counts -> counts.getOrDefault(baseOffset, 0))
-            .filter(recordCountFilter)
-            .count();
-    return 2 * voteCount > replicaCount;
+  private long countVotes(long baseOffset, Predicate<BitSet> recordFilter) {
+    return recordsByNodeId.values().stream()
+        .filter(response -> response.lastKey() >= baseOffset)
+        .map(response -> getRecords(response, baseOffset))
+        .filter(recordFilter)
+        .count();
   }
 
-  /** Message formats 0 and 1 have no record count, and are not voted on. */
-  private static int countRecords(SourceBatch batch) {
-    return batch.isVisible() ? Objects.requireNonNullElse(batch.header().countOrNull(), 0) : 0;
+  private static BitSet getRecords(Map<Long, BitSet> response, long baseOffset) {
+    return Objects.requireNonNullElseGet(response.get(baseOffset), BitSet::new);
+  }
+
+  /**
+   * Decompresses only a batch that log compaction has removed records from. Message formats 0 and 1
+   * have no record count, and are not voted on.
+   */
+  private static BitSet readOffsetDeltas(SourceBatch batch, BufferSupplier buffers) {
+    var deltas = new BitSet();
+    if (batch.isVisible() && batch.header() instanceof DefaultRecordBatch header) {
+      int recordCount = header.countOrNull();
+      if (recordCount == header.nextOffset() - header.baseOffset()) {
+        deltas.set(0, recordCount);
+      } else {
+        try (var records = header.skipKeyValueIterator(buffers)) {
+          records.forEachRemaining(
+              record -> deltas.set(Math.toIntExact(record.offset() - header.baseOffset())));
+        }
+      }
+    }
+    return deltas;
   }
 }

@@ -10,6 +10,8 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Uuid;
@@ -52,6 +54,10 @@ final class FakeBroker implements AutoCloseable {
 
   /** The answer to every fetch whose last fetched epoch follows the epoch of this value. */
   volatile FetchResponseData.@Nullable EpochEndOffset divergingEpoch;
+
+  /** The transaction index, by the offset of each abort marker. */
+  volatile NavigableMap<Long, FetchResponseData.AbortedTransaction> abortedTransactions =
+      new TreeMap<>();
 
   volatile boolean refusesLogins;
   volatile int maxLoginCount = Integer.MAX_VALUE;
@@ -187,6 +193,7 @@ final class FakeBroker implements AutoCloseable {
       data.setLogStartOffset(logStartOffset)
           .setHighWatermark(endOffset)
           .setLastStableOffset(endOffset)
+          .setAbortedTransactions(List.copyOf(abortedTransactions.tailMap(offset).values()))
           .setRecords(MemoryRecords.readableRecords(bytes.flip()));
     }
     var topic = new FetchResponseData.FetchableTopicResponse().setTopic(TOPIC).setTopicId(TOPIC_ID);

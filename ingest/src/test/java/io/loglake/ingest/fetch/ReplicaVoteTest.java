@@ -3,7 +3,6 @@ package io.loglake.ingest.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.ingest.fetch.FetchResult.SourceBatch;
-import io.loglake.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -32,6 +31,9 @@ class ReplicaVoteTest {
     "removed on one replica and aborted on one, 3, 10:5 20:5 | 20:5 | 10:aborted 20:5, 20",
     "a response that ends earlier abstains, 3, 0:5 10:5 20:5 | 0:5 20:5 | 0:5, 0",
     "two replicas do not vote, 2, 10:5 20:5 | 20:5, 10 20",
+    "a tie reads the batch, 4, 10:5 20:5 | 10:5 20:5 | 20:5 | 20:5, 10 20",
+    "two of five do not confirm a gap, 5, 0:5 20:5 | 0:5 20:5, ''",
+    "a log without gaps needs no quorum, 3, 0:5 5:5 | 0:5, 0 5",
     "two of five are no majority, 5, 10:5 20:5 | 20:5 | 20:5, ''"
   })
   void returnsTheBatchesThatAMajorityAccepts(
@@ -47,7 +49,7 @@ class ReplicaVoteTest {
 
     List<SourceBatch> decided =
         vote.decideBatches(
-            parsed.getFirst(), replicaCount, header -> header.baseOffset() == UNMARKED_OFFSET);
+            0, parsed.getFirst(), replicaCount, header -> header.baseOffset() == UNMARKED_OFFSET);
 
     assertThat(
             decided.stream()
@@ -59,7 +61,6 @@ class ReplicaVoteTest {
   }
 
   @Test
-  @ExpectedFailure(value = "N810", message = "accepted batches")
   void rejectsAVersionThatLacksARecordOfTheMajority() {
     List<SourceBatch> staleBatches = List.of(createBatch(0, IntStream.of(2, 3, 4), true));
     var vote = new ReplicaVote();
@@ -67,7 +68,18 @@ class ReplicaVoteTest {
     vote.recordResponse(1, List.of(createBatch(0, IntStream.of(0, 4), true)));
     vote.recordResponse(2, staleBatches);
 
-    assertThat(vote.decideBatches(staleBatches, 3, _ -> false)).as("accepted batches").isEmpty();
+    assertThat(vote.decideBatches(2, staleBatches, 3, _ -> false)).as("accepted batches").isEmpty();
+  }
+
+  @Test
+  void acceptsTheLargerVersionOfTwoIntactReplicasBesideAStaleOne() {
+    List<SourceBatch> batches = List.of(createBatch(0, IntStream.of(0, 1, 4), true));
+    var vote = new ReplicaVote();
+    vote.recordResponse(0, batches);
+    vote.recordResponse(1, List.of(createBatch(0, IntStream.of(0, 4), true)));
+    vote.recordResponse(2, List.of(createBatch(0, IntStream.of(1, 2, 3, 4), true)));
+
+    assertThat(vote.decideBatches(0, batches, 3, _ -> false)).isEqualTo(batches);
   }
 
   private static SourceBatch parseBatch(String text) {
