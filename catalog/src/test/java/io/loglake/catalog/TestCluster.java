@@ -77,7 +77,7 @@ public final class TestCluster implements AutoCloseable {
   private final Set<String> cutLinks = ConcurrentHashMap.newKeySet();
   final AtomicInteger submitRepliesToLose = new AtomicInteger();
   public volatile boolean delaysSubmissions;
-  public volatile boolean isClockConfirmed = true;
+  public volatile boolean isClockBehind;
 
   /** Each action delivers a submission whose sender has timed out, and waits for its outcome. */
   public final List<Runnable> delayedSubmissions = new CopyOnWriteArrayList<>();
@@ -170,7 +170,7 @@ public final class TestCluster implements AutoCloseable {
             server,
             createRpcClient("member" + index),
             createMemberStore(index),
-            () -> isClockConfirmed));
+            () -> isClockBehind));
   }
 
   public void stopMember(int index) {

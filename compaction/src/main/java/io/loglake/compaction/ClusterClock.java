@@ -174,8 +174,18 @@ public final class ClusterClock implements InstantSource, AutoCloseable {
     return !nodes.equals(sampledNodes) && !isConfirmed(nodes);
   }
 
-  /** Returns whether a majority of the hosts has confirmed this clock. It calls no peer. */
-  public boolean isConfirmed() {
+  /**
+   * Returns whether the answering hosts' time precedes the latest commit, and no majority has
+   * confirmed it. A missing majority alone is no sign of a slow clock: hosts may be gone for good.
+   * It calls no peer.
+   */
+  public boolean isBehindLastCommit() {
+    return computeTime().plus(MIN_OFFSET).toEpochMilli() < lastCommitMillis.getAsLong()
+        && !isConfirmed();
+  }
+
+  /** Returns whether a majority of the hosts has confirmed this clock. */
+  boolean isConfirmed() {
     return isConfirmed(membership.getNodes());
   }
 

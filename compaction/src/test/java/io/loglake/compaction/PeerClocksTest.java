@@ -277,16 +277,57 @@ class PeerClocksTest {
       assertThat(clock.isConfirmed()).isFalse();
       clock.updateOffset();
       assertThat(clock.isConfirmed()).isFalse();
+      assertThat(clock.isBehindLastCommit()).isTrue();
 
       millisByAddress.put("127.0.0.3:1", 900_000L);
       clock.updateOffset();
       assertThat(clock.isConfirmed()).isTrue();
+      assertThat(clock.isBehindLastCommit()).isFalse();
       assertThat(clock.millis()).isEqualTo(900_000);
 
       millisByAddress.putAll(createHosts(0, NO_ANSWER, NO_ANSWER));
       clock.updateOffset();
       assertThat(clock.isConfirmed()).isTrue();
       assertThat(clock.millis()).isEqualTo(900_000);
+    }
+  }
+
+  @Test
+  void rightClusterClockIsNotBehindWhileMostHostsAreGone() {
+    Map<String, Long> millisByAddress = createHosts(900_000, NO_ANSWER);
+    try (ClusterClock clock = createClusterClock(millisByAddress, 901_000)) {
+      assertThat(clock.isBehindLastCommit()).isFalse();
+
+      millisByAddress.putAll(createHosts(900_000, NO_ANSWER, NO_ANSWER, 900_000));
+      clock.updateOffset();
+
+      assertThat(clock.isConfirmed()).isFalse();
+      assertThat(clock.isBehindLastCommit()).isFalse();
+    }
+  }
+
+  @Test
+  void confirmedClusterClockIsNotBehindACommitOfAFastClock() {
+    try (ClusterClock clock = createClusterClock(createHosts(900_000, 900_000), 2_000_000)) {
+      clock.updateOffset();
+
+      assertThat(clock.isBehindLastCommit()).isFalse();
+    }
+  }
+
+  /** The first two hosts' clocks stood still during the stop. */
+  @Test
+  @ExpectedFailure(value = "N801", message = "Age of the accepted commit")
+  void clusterClockDoesNotBackdateACommitAfterAStopLongerThanItsError() {
+    long retentionMillis = 60_000;
+    Map<String, Long> millisByAddress =
+        createHosts(800_000, 800_000, NO_ANSWER, NO_ANSWER, NO_ANSWER);
+    try (ClusterClock clock = createClusterClock(millisByAddress, 800_000)) {
+      clock.updateOffset();
+
+      assertThat(clock.isBehindLastCommit() ? 0 : 900_000 - clock.millis())
+          .as("Age of the accepted commit")
+          .isLessThan(retentionMillis);
     }
   }
 

@@ -198,7 +198,7 @@ public final class Node implements AutoCloseable {
                   rpcServer,
                   rpcClient,
                   objectStore,
-                  clock::isConfirmed));
+                  clock::isBehindLastCommit));
     }
     BlobService blob =
         blobDisk == null

@@ -73,7 +73,7 @@ public final class CatalogService implements AutoCloseable {
 
   private final NodeContext context;
   private final ObjectStore objectStore;
-  private final BooleanSupplier isClockConfirmed;
+  private final BooleanSupplier isClockBehind;
   private final CatalogStateMachine stateMachine;
   private final ExecutorService requestExecutor =
       Executors.newFixedThreadPool(
@@ -93,7 +93,7 @@ public final class CatalogService implements AutoCloseable {
       RpcServer rpcServer,
       RpcClient rpcClient,
       ObjectStore objectStore,
-      BooleanSupplier isClockConfirmed) {
+      BooleanSupplier isClockBehind) {
     Settings settings = context.settings();
     List<String> addresses = CatalogSettings.getMemberAddresses(settings);
     if (!addresses.contains(rpcServer.getAddress())) {
@@ -104,7 +104,7 @@ public final class CatalogService implements AutoCloseable {
     }
     this.context = context;
     this.objectStore = objectStore;
-    this.isClockConfirmed = isClockConfirmed;
+    this.isClockBehind = isClockBehind;
     this.stateMachine =
         new CatalogStateMachine(new ManifestStore(() -> objectStore, context.heapBytes() / 8));
     this.publisher =
@@ -132,21 +132,21 @@ public final class CatalogService implements AutoCloseable {
   /** Starts a member whose clock needs no confirmation. */
   public static CatalogService start(
       NodeContext context, RpcServer rpcServer, RpcClient rpcClient, ObjectStore objectStore) {
-    return start(context, rpcServer, rpcClient, objectStore, () -> true);
+    return start(context, rpcServer, rpcClient, objectStore, () -> false);
   }
 
   /**
    * Starts the member without waiting for an election.
    *
-   * @param isClockConfirmed false while the clock of {@code context} may be behind the cluster's
+   * @param isClockBehind true while the clock of {@code context} seems to be behind the cluster's
    */
   public static CatalogService start(
       NodeContext context,
       RpcServer rpcServer,
       RpcClient rpcClient,
       ObjectStore objectStore,
-      BooleanSupplier isClockConfirmed) {
-    var service = new CatalogService(context, rpcServer, rpcClient, objectStore, isClockConfirmed);
+      BooleanSupplier isClockBehind) {
+    var service = new CatalogService(context, rpcServer, rpcClient, objectStore, isClockBehind);
     service.registerHandlers(rpcServer);
     MemberRouter.registerHandlers(
         rpcServer,
@@ -406,9 +406,7 @@ public final class CatalogService implements AutoCloseable {
     getLeadership();
     Submission submission = CatalogCodec.decode(request, Submission.class);
     CommitTimeCheck.checkCommand(
-        submission.request().command(),
-        stateMachine.getState().getLatestSnapshot(),
-        isClockConfirmed);
+        submission.request().command(), stateMachine.getState().getLatestSnapshot(), isClockBehind);
     return batcher
         .enqueueRequest(
             submission.request(), request.length, () -> hasPassed(submission.deadline()))

@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Rejected records, and rows that expire by their arrival time, are kept for {@code retention}
- * after their commit time. They must not be committed while that time may be too early.
+ * after their commit time. They must not be committed while that time is known to be early.
  */
 final class CommitTimeCheck {
   private CommitTimeCheck() {}
@@ -22,13 +22,12 @@ final class CommitTimeCheck {
   /**
    * Throws {@code UNAVAILABLE}, which clients retry, if {@code command} must wait for the clock.
    */
-  static void checkCommand(
-      Command command, SnapshotState snapshot, BooleanSupplier isClockConfirmed) {
-    if (needsCommitTime(command, snapshot) && !isClockConfirmed.getAsBoolean()) {
+  static void checkCommand(Command command, SnapshotState snapshot, BooleanSupplier isClockBehind) {
+    if (needsCommitTime(command, snapshot) && isClockBehind.getAsBoolean()) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,
-          "A table with retention accepts these rows only after a majority of the hosts has"
-              + " confirmed the catalog's clock; start the nodes that are down, or decommission them");
+          "The catalog's clock is behind its last commit, so retention would delete these rows"
+              + " early; correct the clocks, or start a majority of the hosts");
     }
   }
 

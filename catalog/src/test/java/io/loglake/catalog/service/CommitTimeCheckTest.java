@@ -45,20 +45,20 @@ class CommitTimeCheckTest {
           .tableId();
 
   @Test
-  void leaderAcceptsExpiringRowsOnlyWithAConfirmedClock(@TempDir Path directory) {
+  void leaderRefusesExpiringRowsWhileItsClockIsBehind(@TempDir Path directory) {
     try (var cluster = new TestCluster(directory, 1).startAll()) {
       Catalog client = cluster.startClient("client");
       long tableId = client.createTable("events", COLUMNS, RETENTION).tableId();
       Checkpoint checkpoint = createCheckpoint(client, tableId, 0, 0, 1);
       Catalog timeoutClient = cluster.startClient("other", Map.of("catalog.request_timeout", "3s"));
-      cluster.isClockConfirmed = false;
+      cluster.isClockBehind = true;
 
       assertThatThrownBy(() -> timeoutClient.commitCheckpoint(checkpoint))
           .hasMessageContaining("a majority of the hosts");
       assertThat(listFiles(client, tableId)).isEmpty();
       appendRows(client, client.createTable("plain", COLUMNS, Map.of()).tableId(), 0, 1);
 
-      cluster.isClockConfirmed = true;
+      cluster.isClockBehind = false;
       assertThat(client.commitCheckpoint(checkpoint)).isInstanceOf(CommitResult.Committed.class);
       assertThat(readTable(client, tableId).getRowCount()).isOne();
     }
@@ -106,7 +106,7 @@ class CommitTimeCheckTest {
   private boolean isRefused(Command command) {
     try {
       CommitTimeCheck.checkCommand(
-          command, stateMachine.getState().getLatestSnapshot(), () -> false);
+          command, stateMachine.getState().getLatestSnapshot(), () -> true);
       return false;
     } catch (LogLakeException _) {
       return true;
