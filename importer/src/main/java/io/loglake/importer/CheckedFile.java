@@ -43,12 +43,12 @@ final class CheckedFile implements ImportFile {
     Hasher hasher = LINE_NUMBER_HASH.newHasher();
     input.readRecords(
         table,
-        (record, lineNumber) -> {
+        (record, canonicalRecord, lineNumber) -> {
           if (file.recordCount == Integer.MAX_VALUE) {
             throw input.createError("more than %d records; split it".formatted(file.recordCount));
           }
           hasher.putLong(lineNumber);
-          file.prefixHasher.addRecord(record);
+          file.prefixHasher.addRecord(canonicalRecord);
           // The record index stands in for the partition, and the line number for the offset.
           converter.addRecord(record, 0, record.length, file.recordCount++, lineNumber, 0);
           if (converter.isFull()) {
@@ -127,11 +127,11 @@ final class CheckedFile implements ImportFile {
     AtomicInteger nextIndex = new AtomicInteger();
     input.readRecords(
         table,
-        (record, _) -> {
+        (_, canonicalRecord, _) -> {
           if (nextIndex.getAndIncrement() >= startIndex) {
-            hasher.addRecord(record);
+            hasher.addRecord(canonicalRecord);
           } else {
-            hasher.addContext(record);
+            hasher.addContext(canonicalRecord);
           }
         },
         _ -> {},

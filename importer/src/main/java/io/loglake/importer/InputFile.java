@@ -74,6 +74,15 @@ final class InputFile {
   /** The first {@code byteCount} bytes after decompression, and their SHA-256 digest. */
   record Prefix(long byteCount, String digest, boolean endsLine) {}
 
+  /** Receives the records of a file. */
+  interface RecordConsumer {
+    /**
+     * {@code record} holds the values to store. {@code canonicalRecord} differs from it only in the
+     * whitespace and escapes of a JSON array's element; stored import states depend on its bytes.
+     */
+    void acceptRecord(byte[] record, byte[] canonicalRecord, long lineNumber);
+  }
+
   /** {@code name} is what the user typed; {@code path} can be read repeatedly. */
   InputFile(String name, Path path, ImportOptions options) throws IOException {
     this(name, path, options, Path.of(name));
@@ -145,7 +154,11 @@ final class InputFile {
   /** Passes each record and its line number to {@code consumer}. */
   void readRecords(
       TableDefinition table, ObjLongConsumer<byte[]> consumer, Consumer<String> warningConsumer) {
-    readRecords(table, consumer, warningConsumer, _ -> {});
+    readRecords(
+        table,
+        (record, _, lineNumber) -> consumer.accept(record, lineNumber),
+        warningConsumer,
+        _ -> {});
   }
 
   /**
@@ -154,9 +167,11 @@ final class InputFile {
    */
   void readRecords(
       TableDefinition table,
-      ObjLongConsumer<byte[]> consumer,
+      RecordConsumer recordConsumer,
       Consumer<String> warningConsumer,
       Consumer<List<String>> csvTextConsumer) {
+    ObjLongConsumer<byte[]> consumer =
+        (record, lineNumber) -> recordConsumer.acceptRecord(record, record, lineNumber);
     try {
       String start = readStart();
       if (getFormat(start) == ImportOptions.Format.TEXT) {
@@ -165,7 +180,7 @@ final class InputFile {
       } else if (getFormat(start) == ImportOptions.Format.CSV) {
         new CsvReader(this, table, options, warningConsumer, csvTextConsumer).readRecords(consumer);
       } else if (JSON_DOCUMENT_START.matcher(start).lookingAt()) {
-        JsonDocumentReader.readRecords(openText(), consumer);
+        JsonDocumentReader.readRecords(openText(), recordConsumer);
       } else {
         readJsonLines(consumer);
       }

@@ -42,7 +42,7 @@ final class SentRecordCheck {
   SentRecordCheck(TableSnapshot table, CheckedFile file, BitSet recordIndexes) {
     this.table = table;
     schema = table.getDefinition().schema();
-    // The sent records had no values of directories.
+    // The sent records were canonical and had no values of directories.
     RecordConverter converter =
         file.getInput()
             .findLayout(table.getDefinition(), Map.of())
@@ -52,14 +52,15 @@ final class SentRecordCheck {
     file.getInput()
         .readRecords(
             table.getDefinition(),
-            (record, _) -> {
+            (_, canonicalRecord, _) -> {
               if (recordIndexes.get(nextIndex.getAndIncrement())) {
-                converter.addRecord(record, 0, record.length, 0, 0, 0);
+                converter.addRecord(canonicalRecord, 0, canonicalRecord.length, 0, 0, 0);
               }
               if (converter.isFull()) {
                 addRecords(converter.takeBatches().rows(), hashes);
               }
             },
+            _ -> {},
             _ -> {});
     addRecords(converter.takeBatches().rows(), hashes);
     sortedHashes = hashes.build().sorted().toArray();

@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -241,6 +242,71 @@ class InputFileTest {
   void keepsTheTextOfNumbersInAJsonArray() throws IOException {
     assertThat(readRows("[{\"order_id\":9007199254740993,\"note\":1.50e+3}]\n[]"))
         .isEqualTo("[[9007199254740993, 1.50e+3, null, null]]");
+  }
+
+  /** The text spans many buffers of the parser and several windows of the recorded input. */
+  @Test
+  void keepsTheSourceTextOfOneLineRecordsInAJsonArray() throws IOException {
+    Random random = new Random(922);
+    List<String> fragments = List.of("a\\/b", "caf\\u00e9", "é", "😀", "\\\"}", " ", "\\n");
+    List<String> separators = List.of(",", ", ", ",\n", "\r\n,\t", ",\r");
+    List<String> expectedRecords = new ArrayList<>();
+    StringBuilder text = new StringBuilder("\uFEFF [");
+    while (text.length() < 9_000_000) {
+      String value =
+          fragments
+              .get(random.nextInt(fragments.size()))
+              .repeat(random.nextInt(random.nextInt(2000) == 0 ? 100_000 : 20));
+      String record = "{ \"note\": {\"k\" : [\"%s\", 1.50]}, \"n\":1}".formatted(value);
+      text.append(
+              expectedRecords.isEmpty() ? "" : separators.get(random.nextInt(separators.size())))
+          .append(record);
+      expectedRecords.add(record);
+    }
+    List<String> records = new ArrayList<>();
+
+    createInput(text + "]")
+        .readRecords(
+            TABLE,
+            (record, _) -> records.add(new String(record, StandardCharsets.UTF_8)),
+            warnings::add);
+
+    assertThat(records).isEqualTo(expectedRecords);
+  }
+
+  /** Import states of earlier versions hold hashes of the compact records. */
+  @Test
+  void hashesTheCompactRecordsOfAJsonArray() throws IOException {
+    RecordPrefixHasher expectedHasher = new RecordPrefixHasher();
+    expectedHasher.addContext("{\"note\":[\"/\"]}".getBytes(StandardCharsets.UTF_8));
+    expectedHasher.addRecord("{\"note\":[\"/\"]}".getBytes(StandardCharsets.UTF_8));
+    CheckedFile file =
+        CheckedFile.checkFile(
+            createInput("[{\"note\": [\"\\/\"]}, {\"note\": [ \"/\" ]}]"),
+            TABLE,
+            new ImportReporter(warnings::add));
+
+    assertThat(file.hashRecordPrefixes(TABLE, 1).getPrefixHashes())
+        .isEqualTo(expectedHasher.getPrefixHashes());
+    assertThat(file.hashRecordPrefixes(TABLE, 0).getPrefixHashes())
+        .endsWith(expectedHasher.getPrefixHashes().getLast());
+  }
+
+  @Test
+  void loadsARecordOfAJsonArrayThatFitsOnlyWithoutItsWhitespace() throws IOException {
+    assertThat(readRows("[{\"order_id\":1,\"note\":[" + " ".repeat(5 << 20) + "1]}]"))
+        .isEqualTo("[[1, [1], null, null]]");
+  }
+
+  @Test
+  @ExpectedFailure(value = "N922", message = "a/b")
+  void keepsTheEscapesOfAnIndentedRecord() throws IOException {
+    assertThat(readRows("{\n  \"order_id\": 1,\n  \"note\": [\"a\\/b\"]\n}")).contains("a\\/b");
+  }
+
+  private InputFile createInput(String text) throws IOException {
+    return new InputFile(
+        "input", Files.writeString(directory.resolve("input"), text), ImportOptions.DEFAULTS);
   }
 
   @Test
