@@ -80,7 +80,7 @@ final class CanonicalPlanTest {
   void buildsTheHashTableFromTheSmallerInput() {
     assertThat(
             formatPlan(
-                "SELECT count(*) FROM (SELECT user_id FROM events LIMIT 0) AS few RIGHT JOIN (VALUES (1::bigint)) AS more (user_id) USING (user_id)"))
+                "SELECT count(*) FROM (SELECT user_id FROM events LIMIT 1) AS few RIGHT JOIN (VALUES (1::bigint), (2)) AS more (user_id) USING (user_id)"))
         .startsWith("Aggregate[](LEFT[0]=[0](Input, ");
   }
 

@@ -68,7 +68,10 @@ public final class ColumnAllocator {
       bounds.add(
           ScalarExpressions.createCall(">", rowNumber, new Literal(offset, DataType.BIGINT)));
     }
-    if (limit >= 0) {
+    if (limit == 0) {
+      // Predicate pushdown then removes the input, whose evaluation could fail.
+      bounds.add(Predicates.FALSE);
+    } else if (limit > 0) {
       bounds.add(
           ScalarExpressions.createCall(
               "<=",

@@ -68,7 +68,8 @@ final class PredicatePushdown {
 
   /** Returns {@code relation} filtered by {@code conjuncts}. */
   private Relation pushPredicates(Relation relation, List<Expression> conjuncts) {
-    if (conjuncts.stream().anyMatch(Predicates::isNeverTrue)) {
+    if (conjuncts.stream().anyMatch(Predicates::isNeverTrue)
+        || (relation instanceof Sort limited && limited.limit() == 0)) {
       return Relation.createValues(relation.listOutputs(), List.of());
     }
     return switch (relation) {
