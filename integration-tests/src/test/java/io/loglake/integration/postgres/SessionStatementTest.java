@@ -167,6 +167,20 @@ final class SessionStatementTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"FETCH c", "MOVE c"})
+  void refusesToReadACursorDuringASuspendedFetch(String sql) throws SQLException {
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      executeStatement(connection, "DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 100)");
+      statement.setFetchSize(2);
+      assertThat(statement.executeQuery("FETCH 10 c").next()).isTrue();
+
+      assertThat(executeStatement(connection, sql).sqlState()).isEqualTo("0A000");
+    }
+  }
+
   @Test
   void refusesFetchOfDroppedUserAndEndsCursorOnDisconnect() throws SQLException {
     cluster.execute("CREATE USER cursor_reader PASSWORD 'secret'");

@@ -225,10 +225,15 @@ final class PortalRegistry {
 
   private Portal getCursor(String name) {
     Portal portal = getPortal(name);
-    if (portal.getColumns().isEmpty() || portal.isFetchIncomplete()) {
+    if (portal.getColumns().isEmpty()) {
       throw new LogLakeException(
-          ErrorCode.UNDEFINED_CURSOR,
-          "portal \"%s\" returns no rows, or another FETCH is reading it".formatted(name));
+          ErrorCode.UNDEFINED_CURSOR, "portal \"%s\" returns no rows".formatted(name));
+    }
+    if (portal.isFetchIncomplete()) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "reading cursor \"%s\" while another FETCH of it has unread rows is not supported"
+              .formatted(name));
     }
     return portal;
   }

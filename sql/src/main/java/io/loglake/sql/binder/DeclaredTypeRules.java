@@ -186,6 +186,14 @@ final class DeclaredTypeRules {
     if (type.isSmallint() && isUntyped) {
       coercion.inferParameterType(value, DataType.SMALLINT);
       converted = coercion.assignType(value, DataType.INTEGER);
+      // A smallint column holds any INTEGER, and the driver chose the type of a parameter.
+      if (type == DeclaredTypes.Type.SMALLINT) {
+        converted =
+            coercion.requireConstant(
+                coercion.resolveCall("cast_to_smallint", List.of(converted)),
+                DataType.INTEGER,
+                "an untyped value");
+      }
     } else if (type == DeclaredTypes.Type.CHAR && value.type().equals(DataType.VARCHAR)) {
       coercion.inferParameterType(value, DataType.BPCHAR);
       // Refuses trailing spaces, which PostgreSQL ignores in this type.

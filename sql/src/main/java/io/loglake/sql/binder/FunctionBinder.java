@@ -219,6 +219,9 @@ final class FunctionBinder {
               bindNullIf(
                   identifiers.removeAlias(arguments.getFirst()),
                   identifiers.removeAlias(arguments.getLast()));
+          case "width_bucket/2" ->
+              throw BindErrors.createUnsupportedError(
+                  node, "width_bucket with an array of thresholds");
           case "position/2" -> coercion.createCall("strpos", arguments);
           case "date/1" -> coercion.castExpression(arguments.getFirst(), DataType.DATE);
           default ->

@@ -360,7 +360,10 @@ final class SelectBinder {
               }
               if (value < 0) {
                 throw new LogLakeException(
-                    ErrorCode.INVALID_PARAMETER_VALUE, clause + " must not be negative");
+                    clause.equals("LIMIT")
+                        ? ErrorCode.INVALID_ROW_COUNT_IN_LIMIT
+                        : ErrorCode.INVALID_ROW_COUNT_IN_OFFSET,
+                    clause + " must not be negative");
               }
               // The bound keeps offset + limit within a long.
               return Math.min(value, Long.MAX_VALUE / 2);
