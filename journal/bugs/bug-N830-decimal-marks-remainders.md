@@ -17,6 +17,9 @@ Loading N831's file (7a63bd5d, undone): that German export then stored `1.250` a
 **Test.** `CellFormatTest`: `refusesAThousandsPointInAnExportAfterOneWithDecimalPoints`, `namesTheCorrectionOfAMistypedCommaInAColumnWithThreeDecimalPlaces`, the four tests after them, and the tests of N611 and N760.
 N831's test first expected the file to load, which was the unsafe behaviour.
 
+**Retest** (independent model tester, import and table histories). 18 files on real nodes and 30,000 generated ones in-process gave no new wrong value; [N968](bug-N968-text-counts-as-decimal-point.md) remained.
+57 of 2,342 files with mistyped values are now refused. The tester found the changed assertions as strict, and counts N831 as not fixed: only its message is better.
+
 **Cost.** An English file is refused until its commas are corrected if two are in one block with a valid row like `1.255`, or if they are not the minority of their column in one export.
 
 **Limit.** A German export with a single decimal comma, appended without its header, has the bytes of N760's file if that comma is in another column than its `1.250`. That value is 1.25; the comma's record is rejected with a warning.

@@ -94,7 +94,7 @@ final class CsvNumbers {
     boolean hasShortFraction = text.length() - pointIndex < ".000".length();
     if (text.indexOf(',') < 0
         && (pointIndex < 0 || (hasShortFraction && pointColumns.contains(column)))) {
-      if (pointIndex >= 0 && Character.isDigit(text.charAt(text.length() - 1))) {
+      if (pointIndex >= 0 && POINT_NUMBER.matcher(text).matches()) {
         addPointValue(column, cell, lineNumber);
       }
       return text;

@@ -293,6 +293,7 @@ class CellFormatTest {
   @ValueSource(
       strings = {
         "1.0;2.5/2.0;3.5/id;amount/12,00;980/20;1.250",
+        "1.0;2.5/2.0;3.5/3.0;4/id;amount/12,00;980/20;1.250/3;ca. 5/14,5;7",
         "1.0;2.5/2.0;3.5/amount;id/980;12,00/7,250;20",
         "1.5;2/2.5;3/3.5;4/id;amount/4,5;12/5;1.250",
         "4,5;12/5;1.250/id;amount/1.5;2/2.5;3/3.5;4",
@@ -304,6 +305,19 @@ class CellFormatTest {
   void refusesAnAmbiguousNumberInAPartWithDecimalCommas(String rows) {
     assertThatThrownBy(() -> readColumn("amount", "id;amount\n" + rows.replace('/', '\n')))
         .hasMessageContainingAll("250 in column amount is ambiguous", "a file of its own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1;2.5/2;3.5/3;4.5/id;amount/4;12,5/5;1.250",
+        "4;12,5/5;1.250/id;amount/1;2.5/2;3.5/3;4.5",
+        "1;2.5/2;3.5/3;4.5/id;amount/4;12,5/id;amount/5;1.250",
+        "5;1.250/id;amount/1;2.5/2;3.5/3;4.5/id;amount/4;12,5"
+      })
+  void refusesAnAmbiguousPointIfAnyExportHasACommaInItsColumn(String rows) {
+    assertThatThrownBy(() -> readColumn("amount", "id;amount\n" + rows.replace('/', '\n')))
+        .hasMessageContainingAll("1.250 in column amount", "the column has commas too");
   }
 
   @ParameterizedTest
