@@ -11,9 +11,9 @@ unless their own drop ended at the same offsets or later. The key stays when a t
 
 **Test.** `TableHistoryTest.refusesBothNamesAfterARenameAndDropOfAnEarlierVersion` and `startsAfterADropOfAnEarlierVersion`.
 
-**Cost.** An ordinary drop of an earlier version, followed by a create and a rename, can need `kafka_start` too, if the earlier version did the create.
+**Cost.** An ordinary drop of an earlier version, followed by a create and a rename, can need `kafka_start` too, if the earlier version did the rename, or the renamed table is dropped.
 
-**Remainder.** A later table named `c` could remove the evidence: [N695](bug-N695-last-name-reads-dropped-rows.md).
+**Remainder.** A later table named `c` can remove the evidence: [N695](bug-N695-last-name-reads-dropped-rows.md).
 
 **Retest** (independent model tester, clock). The reproduction passes. 22 histories showed needless refusals ([N802](bug-N802-ordinary-histories-need-kafka-start.md)) and one wrong start, a variant of N695:
 a transaction of the earlier version swaps `c` and drops `c_old`, and after the swapped-in `c` is dropped, a new `c_old` reads the dropped rows.

@@ -1,4 +1,4 @@
-# N802: ordinary histories of an earlier version need `kafka_start` (partly fixed)
+# N802: ordinary histories of an earlier version need `kafka_start` (open)
 
 **Found by.** An independent model tester of the fix of [N710](bug-N710-rename-and-drop-of-an-earlier-version.md), which caused it: a6341b34 accepts these histories with the right rows.
 
@@ -13,11 +13,11 @@
 
 The message said that the renamed table "was named in a DROP TABLE", which was untrue in cases 1 and 4.
 
-**Cause.** In case 1, `TopicLifecycle.hasRenamedSuccessor` ignored tables with `kafka_start`. In cases 2 and 3, 53112ab3 kept the rename key when a rename took the name again. Case 4 is the recorded cost of N710.
+**Cause.** In case 1, `TopicLifecycle.hasRenamedSuccessor` ignores tables with `kafka_start`. In cases 2 and 3, 53112ab3 kept the rename key when a rename took the name again. Case 4 is the recorded cost of N710.
 
-**Fix.** Case 1: a `CREATE TABLE` that finds no rename key for its name trusts the earlier version's drop, and now stores it again with the existing field `committedName`. A later rename cannot make it ambiguous.
-The message says that the `DROP TABLE` "may have concerned" the renamed table.
+**Failed fix** (8cd50537). For case 1, a `CREATE TABLE` that found no rename key stored the earlier version's drop again as a certain one. It was [reverted](bug-N965-drop-fix-reverted.md) with the fix of N695.
+Only the message changed: it says that the `DROP TABLE` "may have concerned" the renamed table.
 
 **Open.** Cases 2 to 4 leave a drop of an earlier version and a rename key under one name, as N710 does, and a guess would skip records or read dropped ones. No fix was tried for them. The changelog has an upgrade step.
 
-**Test.** `TableHistoryTest.startsAfterADropOfAnEarlierVersionAndARenameOfATableWithKafkaStart` is case 1. `startsAfterAnEarlierVersionRenamedATableBackAndDroppedIt` is case 3 and is expected to fail.
+**Test.** `TableHistoryTest.startsAfterADropOfAnEarlierVersionAndARenameOfATableWithKafkaStart` is case 1, and `startsAfterAnEarlierVersionRenamedATableBackAndDroppedIt` is case 3. Both are expected to fail.

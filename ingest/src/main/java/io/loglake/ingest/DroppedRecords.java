@@ -132,40 +132,6 @@ public record DroppedRecords(
         .toList();
   }
 
-  /** Returns whether some partition has dropped records that {@code other} does not cover. */
-  boolean endsAfter(@Nullable DroppedRecords other) {
-    Map<Integer, Long> otherOffsets =
-        other != null && other.topicId.equals(topicId) ? other.endOffsets : Map.of();
-    return endOffsets.entrySet().stream()
-        .anyMatch(end -> end.getValue() > otherOffsets.getOrDefault(end.getKey(), 0L));
-  }
-
-  /**
-   * Records that this drop may have had the name of {@code table}. That name keeps its offsets, but
-   * as those of a drop with unknown end offsets, so that its next table needs kafka_start.
-   */
-  void addIncompleteDrop(DefinitionBatch batch, TableDefinition table) {
-    DroppedRecords own = findStoredValue(batch, table).orElse(null);
-    if (own != null && own.topicId.equals(topicId)) {
-      new DroppedRecords(
-              own.tableId,
-              topicId,
-              own.endOffsets,
-              own.startOffsets,
-              own.observedOffsets,
-              own.endPositions,
-              own.startPositions,
-              true,
-              own.committedName)
-          .addToBatch(batch, table);
-    } else if (own == null || own.tableId < tableId) {
-      // Of two drops on different topic ids, that of the younger table has the current topic.
-      new DroppedRecords(
-              tableId, topicId, Map.of(), null, null, Map.of(), Map.of(), true, table.name())
-          .addToBatch(batch, table);
-    }
-  }
-
   void addToBatch(DefinitionBatch batch, TableDefinition table) {
     batch.setProperty(getKey(table), VersionedProperty.encode(this));
   }

@@ -17,10 +17,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -118,14 +116,10 @@ public final class TopicLifecycle {
       new TrimLock(catalog, topic.name()).addTableCreation(batch);
     }
     boolean wasRenamed = batch.findProperty(getRenameKey(table)).isPresent();
-    boolean hasAmbiguousDrop =
-        wasRenamed && hasRecordsOfAmbiguousDrop(table, topic.topicId(), batch);
+    boolean hasAmbiguousDrop = wasRenamed && hasRecordsOfAmbiguousDrop(table, topic, batch);
     // An ambiguous drop keeps the key, which leads to it from the dropped table's last name.
     if (wasRenamed && !hasAmbiguousDrop) {
-      setRenameKey(table, null, batch);
-    }
-    if (!wasRenamed) {
-      confirmDropOfEarlierVersion(table, batch);
+      batch.setProperty(getRenameKey(table), null);
     }
     if (wasRenamed
         && options.start() == null
@@ -149,8 +143,8 @@ public final class TopicLifecycle {
             || hasRecordsOfIncompleteDrop(table, topic, batch))) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE,
-          "Table %s needs the option kafka_start, because topic %s holds records that may belong to a dropped table. To read them, add the table option kafka_start = 'earliest'; otherwise use 'latest', choose another kafka_topic or delete the topic"
-              .formatted(table.name(), topic.name()));
+          "Topic %s holds records that may belong to a dropped table. To read them, add the table option kafka_start = 'earliest'; otherwise use 'latest', choose another kafka_topic or delete the topic"
+              .formatted(topic.name()));
     }
     if (start != null && !(start instanceof TopicStart.Earliest)) {
       Map<Integer, Long> offsets =
@@ -182,45 +176,8 @@ public final class TopicLifecycle {
     TableDefinition renamed = TableDefinitions.renameTable(table, newName);
     InheritedStart.storeUnderTableId(batch, table);
     InitialOffsets.moveToNewName(table, renamed, batch);
-    setRenameKey(renamed, null, batch);
-    setRenameKey(table, newName, batch);
-  }
-
-  /**
-   * Call it if no table was renamed from the name of {@code table}. The drop that an earlier
-   * version stored under that name is then unambiguous, and must stay so after a later rename.
-   */
-  private void confirmDropOfEarlierVersion(TableDefinition table, DefinitionBatch batch) {
-    if (DroppedRecords.findUnconfirmedRecords(batch, table).filter(this::isCommitted).isPresent()) {
-      Objects.requireNonNull(DroppedRecords.findRecords(batch, table)).addToBatch(batch, table);
-    }
-  }
-
-  private boolean isCommitted(DroppedRecords dropped) {
-    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      return snapshot.findTable(dropped.tableId()).isEmpty();
-    }
-  }
-
-  /**
-   * The current value of the key may be the only link from an ambiguous drop to the later names of
-   * its table, so each of those first gets an incomplete drop of its own.
-   */
-  private void setRenameKey(
-      TableDefinition table, @Nullable String newName, DefinitionBatch batch) {
-    Set<String> visitedNames = new HashSet<>(Set.of(table.name()));
-    TableDefinition later = table;
-    while (batch.findProperty(getRenameKey(later)).orElse(null) instanceof String laterName
-        && visitedNames.add(laterName)) {
-      later = TableDefinitions.renameTable(table, laterName);
-      DroppedRecords own = DroppedRecords.findRecords(batch, later);
-      for (DroppedRecords dropped : listRecordsUnderFormerNames(later, own, batch)) {
-        if (isCommitted(dropped)) {
-          dropped.addIncompleteDrop(batch, later);
-        }
-      }
-    }
     batch.setProperty(getRenameKey(table), newName);
+    batch.setProperty(getRenameKey(renamed), null);
   }
 
   /**
@@ -228,11 +185,10 @@ public final class TopicLifecycle {
    * table} for a table that still exists, or that may have been dropped under another name.
    */
   private boolean hasRecordsOfAmbiguousDrop(
-      TableDefinition table, String topicId, DefinitionBatch batch) {
-    var topic = new SourceTopics.Topic(SourceTopics.getTopicName(table), topicId, 0);
+      TableDefinition table, SourceTopics.Topic topic, DefinitionBatch batch) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       return DroppedRecords.findUnconfirmedRecords(batch, table)
-          .filter(dropped -> dropped.topicId().equals(topicId))
+          .filter(dropped -> dropped.topicId().equals(topic.topicId()))
           .map(DroppedRecords::tableId)
           .filter(
               tableId ->
@@ -261,24 +217,19 @@ public final class TopicLifecycle {
    */
   private boolean hasRecordsUnderFormerName(
       TableDefinition table, SourceTopics.Topic topic, DefinitionBatch batch) {
-    DroppedRecords own = InheritedStart.readStart(batch, table).droppedRecords();
-    return listRecordsUnderFormerNames(table, own, batch).stream()
-        .anyMatch(dropped -> dropped.topicId().equals(topic.topicId()));
-  }
-
-  /** Returns the ambiguous drops under former names of {@code table} that end after {@code own}. */
-  private List<DroppedRecords> listRecordsUnderFormerNames(
-      TableDefinition table, @Nullable DroppedRecords own, DefinitionBatch batch) {
-    List<DroppedRecords> records = new ArrayList<>();
+    DroppedRecords own = InheritedStart.readStart(batch, table).findDroppedRecords(topic.topicId());
+    Map<Integer, Long> startOffsets = own == null ? Map.of() : own.endOffsets();
     for (String formerName : listFormerNames(table, batch)) {
       TableDefinition former = TableDefinitions.renameTable(table, formerName);
-      DroppedRecords.findUnconfirmedRecords(batch, former)
-          .filter(dropped -> batch.findTable(dropped.tableId()).isEmpty())
-          .filter(dropped -> dropped.endsAfter(own))
-          .filter(dropped -> hasRecordsOfAmbiguousDrop(former, dropped.topicId(), batch))
-          .ifPresent(records::add);
+      if (DroppedRecords.findUnconfirmedRecords(batch, former).stream()
+              .filter(dropped -> batch.findTable(dropped.tableId()).isEmpty())
+              .flatMap(dropped -> dropped.endOffsets().entrySet().stream())
+              .anyMatch(end -> end.getValue() > startOffsets.getOrDefault(end.getKey(), 0L))
+          && hasRecordsOfAmbiguousDrop(former, topic, batch)) {
+        return true;
+      }
     }
-    return records;
+    return false;
   }
 
   /** Returns the names from which one or more renames lead to the name of {@code table}. */
@@ -534,7 +485,7 @@ public final class TopicLifecycle {
     InitialOffsets initial = InitialOffsets.findOffsets(batch, definition);
     InitialOffsets.addToBatch(definition, batch, null);
     // Earlier versions kept the key when another table was renamed to this name.
-    setRenameKey(definition, null, batch);
+    batch.setProperty(getRenameKey(definition), null);
     String topicId =
         table.getSourcePositions().values().stream()
             .findAny()
