@@ -76,6 +76,12 @@ public interface DefinitionBatch {
   /** As {@link #requireUnchanged}, and also if ingest has added a row or a rejected record. */
   void requireNoAppends(long tableId, long snapshotId);
 
+  /**
+   * Throws {@code SERIALIZATION_FAILURE} if the local replica already violates a {@link
+   * #requireUnchanged} or {@link #requireNoAppends} of this batch.
+   */
+  void checkRequiredTables();
+
   /** Declares that a {@code DROP ... IF EXISTS} of this batch did not find {@code name}. */
   void recordSkippedDrop(DefinitionKind kind, String name);
 

@@ -5,6 +5,8 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.sql.parser.Command;
@@ -42,6 +44,9 @@ final class Transaction {
 
   /** Above READ COMMITTED, the oldest snapshot in which a DELETE selected rows of each table. */
   private final Map<Long, Long> deletionSnapshotIdsByTableId = new HashMap<>();
+
+  /** The committed definition of each table at the transaction's first ALTER or DROP of it. */
+  private final Map<Long, TableDefinition> alteredTablesById = new HashMap<>();
 
   private final Set<Long> tableIdsReadBeforeTruncation = new HashSet<>();
   private ReadSet reads = new ReadSet();
@@ -271,6 +276,7 @@ final class Transaction {
       firstSnapshot = null;
       reads = new ReadSet();
       deletionSnapshotIdsByTableId.clear();
+      alteredTablesById.clear();
       tableIdsReadBeforeTruncation.clear();
       addEntryBytes(-entryBytes);
       parameters.endTransaction(!isCommitted);
@@ -296,9 +302,9 @@ final class Transaction {
   private void addDefinition(CatalogSnapshot latest, Command.Definition definition) {
     CatalogSnapshot snapshot = findSnapshot().orElse(latest);
     if (definition instanceof Command.AlterTable alter) {
-      reads.checkSameTable(snapshot, alter.tableName());
+      recordAlteration(snapshot, alter.tableName());
     } else if (definition instanceof Command.DropTable drop) {
-      reads.checkSameTable(snapshot, drop.name());
+      recordAlteration(snapshot, drop.name());
     }
     if (firstSnapshot != null
         && !service.getDefinitions().isApplicable(changes.previewDefinitions(snapshot), definition)
@@ -319,6 +325,14 @@ final class Transaction {
         default -> {}
       }
     }
+  }
+
+  private void recordAlteration(CatalogSnapshot snapshot, String tableName) {
+    reads.checkSameTable(snapshot, tableName);
+    snapshot
+        .findTable(tableName)
+        .map(TableSnapshot::getDefinition)
+        .ifPresent(table -> alteredTablesById.putIfAbsent(table.tableId(), table));
   }
 
   /** A statement that IF EXISTS or IF NOT EXISTS skips has read the definition of its target. */
@@ -473,28 +487,59 @@ final class Transaction {
   /** Adds the changes of {@code builder}, and the preconditions of the isolation level. */
   private void buildCommit(DefinitionBatch batch, Consumer<DefinitionBatch> builder) {
     writeSnapshotId.ifPresent(batch::requireSnapshot);
-    if (firstSnapshot == null) {
+    if (firstSnapshot != null) {
+      long snapshotId = firstSnapshot.getSnapshotId();
+      batch.requireSnapshot(snapshotId);
+      deletionSnapshotIdsByTableId.forEach(batch::requireUnchanged);
+      if (parameters.getValue("transaction_isolation").equals("serializable")) {
+        reads.checkSameDefinitions(batch);
+        reads.checkSameRelations(firstSnapshot, batch);
+        reads.checkSameUsers(firstSnapshot, batch);
+        reads.getTableIds().forEach(tableId -> batch.requireUnchanged(tableId, snapshotId));
+      }
+    }
+    List<Long> existingTableIds = listReadTableIds(batch);
+    Map<TableDefinition, Optional<TableDefinition>> latestWrittenTables =
+        Maps.toMap(
+            Maps.filterKeys(alteredTablesById, changes::writesTable).values(),
+            table -> batch.findTable(table.name()));
+    try {
       builder.accept(batch);
-      return;
+    } catch (LogLakeException failure) {
+      // A conflict takes precedence over the DDL error that it causes, so that clients retry.
+      latestWrittenTables.forEach(PendingChanges::checkSameDefinition);
+      if (firstSnapshot != null) {
+        requireRemovedRowsRead(
+            batch,
+            listReadTableIds(firstSnapshot.createValidationBatch()),
+            changes.previewDefinitions(firstSnapshot));
+        batch.checkRequiredTables();
+      }
+      throw failure;
     }
-    long snapshotId = firstSnapshot.getSnapshotId();
-    batch.requireSnapshot(snapshotId);
-    deletionSnapshotIdsByTableId.forEach(batch::requireUnchanged);
-    if (parameters.getValue("transaction_isolation").equals("serializable")) {
-      reads.checkSameDefinitions(batch);
-      reads.checkSameRelations(firstSnapshot, batch);
-      reads.checkSameUsers(firstSnapshot, batch);
-      reads.getTableIds().forEach(tableId -> batch.requireUnchanged(tableId, snapshotId));
-    }
-    List<Long> existingTableIds =
-        reads.getTableIds().stream()
+    requireRemovedRowsRead(batch, existingTableIds, batch);
+  }
+
+  /** Above READ COMMITTED, returns the ids of the read tables that {@code batch} has. */
+  private List<Long> listReadTableIds(DefinitionBatch batch) {
+    return firstSnapshot == null
+        ? List.of()
+        : reads.getTableIds().stream()
             .filter(tableId -> batch.findTable(tableId).isPresent())
             .toList();
-    builder.accept(batch);
-    // A transaction that copies a table and then empties it must not remove rows that it never saw.
-    existingTableIds.stream()
-        .filter(tableId -> batch.findTable(tableId).isEmpty() || truncatesReadRecords(tableId))
-        .forEach(tableId -> batch.requireNoAppends(tableId, snapshotId));
+  }
+
+  /**
+   * A transaction that copies a table and then empties it must not remove rows that it never saw.
+   * {@code finalDefinitions} has the transaction's DDL.
+   */
+  private void requireRemovedRowsRead(
+      DefinitionBatch batch, List<Long> readTableIds, DefinitionBatch finalDefinitions) {
+    for (long tableId : readTableIds) {
+      if (finalDefinitions.findTable(tableId).isEmpty() || truncatesReadRecords(tableId)) {
+        batch.requireNoAppends(tableId, findSnapshot().orElseThrow().getSnapshotId());
+      }
+    }
   }
 
   /** Unlike a table, {@code system.rejected_records} shows stored records after a TRUNCATE too. */

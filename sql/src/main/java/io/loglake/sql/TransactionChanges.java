@@ -71,6 +71,10 @@ final class TransactionChanges {
     return pending.createsTable(tableId);
   }
 
+  boolean writesTable(long tableId) {
+    return !pending.listWrites(tableId).isEmpty();
+  }
+
   boolean truncatesTable(long tableId) {
     return pending.listWrites(tableId).stream().anyMatch(TableWrite::truncates);
   }
@@ -270,8 +274,11 @@ final class TransactionChanges {
     if (pending.hasWrites()) {
       List<TableWrite> writes =
           pending.mergeWrites(
-              definitions ->
-                  replayDefinitions(service.getCatalog().createValidationBatch(), definitions));
+              definitions -> {
+                DefinitionBatch preview = service.getCatalog().createValidationBatch();
+                requirements.apply(batch -> replayDefinitions(batch, definitions)).accept(preview);
+                return preview;
+              });
       reserveWriteBytes(getWriteSize().heapBytes() + getWriteSize().estimateCommitBytes(writes));
       queryFactory
           .get()

@@ -204,6 +204,11 @@ final class TransactionBuilder implements DefinitionBatch {
   }
 
   @Override
+  public void checkRequiredTables() {
+    reads.forEach(read -> CommitValidator.checkUnchanged(state, read));
+  }
+
+  @Override
   public void recordSkippedDrop(DefinitionKind kind, String name) {
     // No backup has a longer name.
     if (name.length() <= TableDefinitions.MAX_NAME_LENGTH) {
