@@ -109,8 +109,8 @@ sealed interface HeaderProbe {
         if (header.baseOffset() == baseOffset && header.lastOffset() == lastOffset) {
           return allowsGaps || baseOffset <= Math.max(offset, previousLastOffset + 1)
               ? null
-              : "it starts at offset %d, but the log lacks offset %d. If the topic has cleanup.policy=compact, set kafka_allow_compacted"
-                  .formatted(baseOffset, baseOffset - 1);
+              : "it starts at offset %d, but the log lacks offset %d%s"
+                  .formatted(baseOffset, baseOffset - 1, ValidatedBatches.GAP_REMEDY);
         }
         if (header.baseOffset() <= previousLastOffset || header.lastOffset() >= baseOffset) {
           return "the earlier batch with offsets %d to %d overlaps another"
@@ -138,8 +138,8 @@ sealed interface HeaderProbe {
       long nextOffset =
           records.sizeInBytes() < Long.BYTES ? data.lastStableOffset() : records.buffer().getLong();
       return requiresBatchStart && nextOffset != offset
-          ? "it ends at offset %d, but the log continues at %d. If the topic has cleanup.policy=compact, set kafka_allow_compacted"
-              .formatted(offset - 1, nextOffset)
+          ? "it ends at offset %d, but the log continues at %d%s"
+              .formatted(offset - 1, nextOffset, ValidatedBatches.GAP_REMEDY)
           : null;
     }
   }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param error why the next batch is invalid, or null if all are valid
  */
 record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String error) {
+  static final String GAP_REMEDY =
+      ". If the topic has cleanup.policy=compact, or no Kafka node can restore the records, accept the loss with ALTER TABLE ... SET (kafka_allow_compacted = 'true'). That skips every gap in every partition, so unless the topic is compacted, set it to 'false' once next_offset has passed this gap";
+
   /**
    * Checks checksums, and that offsets are consecutive: log compaction leaves gaps, and the
    * checksum does not cover a batch's base offset. An aborted transaction runs from its first
@@ -60,10 +63,7 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
           if (!allowsGaps
               && (batch.baseOffset() > nextOffset
                   || recordCount < batch.nextOffset() - batch.baseOffset())) {
-            return new ValidatedBatches(
-                batches,
-                "Records between offsets %d and %d are missing. If the topic has cleanup.policy=compact, accept that with ALTER TABLE ... SET (kafka_allow_compacted = 'true')"
-                    .formatted(nextOffset, batch.lastOffset()));
+            return new ValidatedBatches(batches, describeGap(nextOffset, batch) + GAP_REMEDY);
           }
         }
         while (!notStarted.isEmpty() && notStarted.element().firstOffset() <= batch.lastOffset()) {
@@ -122,6 +122,15 @@ record ValidatedBatches(List<FetchResult.SourceBatch> batches, @Nullable String 
       }
     }
     return new ValidatedBatches(confirmed, error);
+  }
+
+  /** Describes the gap from {@code nextOffset} to {@code batch}, or else the one inside it. */
+  private static String describeGap(long nextOffset, RecordBatch batch) {
+    return batch.baseOffset() > nextOffset
+        ? "The records at offsets %d to %d are missing"
+            .formatted(nextOffset, batch.baseOffset() - 1)
+        : "Some records between offsets %d and %d are missing"
+            .formatted(batch.baseOffset(), batch.lastOffset());
   }
 
   /** Returns false if the last of {@code batches}, and not {@code next}, may be the corrupt one. */

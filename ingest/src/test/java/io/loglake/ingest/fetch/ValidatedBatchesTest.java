@@ -53,10 +53,20 @@ class ValidatedBatchesTest {
       ValidatedBatches result = ValidatedBatches.splitRecords(records, List.of(), 0, false, false);
 
       assertThat(result.batches()).hasSize(1);
-      assertThat(result.error()).contains("offsets 2 and 4", "cleanup.policy");
+      assertThat(result.error())
+          .contains(
+              secondBatch.getFirst() == 3 ? "offsets 2 to 2" : "offsets 2 and 4", "cleanup.policy");
       assertThat(ValidatedBatches.splitRecords(records, List.of(), 1, false, true).batches())
           .hasSize(2);
     }
+  }
+
+  @Test
+  void reportsTheRangeOfALostSegmentAndTheRemedy() {
+    MemoryRecords records = createRecords(List.of(List.of(150L, 151L)));
+
+    assertThat(ValidatedBatches.splitRecords(records, List.of(), 100, true, false).error())
+        .contains("offsets 100 to 149 are missing", "kafka_allow_compacted = 'true'", "'false'");
   }
 
   @Test
@@ -76,7 +86,7 @@ class ValidatedBatchesTest {
     ValidatedBatches result = ValidatedBatches.splitRecords(records, List.of(), 1, false, false);
 
     assertThat(result.batches()).isEmpty();
-    assertThat(result.error()).contains("offsets 2 and 4");
+    assertThat(result.error()).contains("offsets 2 to 2");
   }
 
   @Test
