@@ -51,6 +51,10 @@ final class SegmentRoller {
 
   void rollSegments() {
     try (CatalogSnapshot snapshot = context.catalog().openLocalSnapshot()) {
+      // Checked after the snapshot is opened, because a restore can take place at any time.
+      if (!TrimOwnership.allowsTrimming(context.catalog(), context.node().settings())) {
+        return;
+      }
       rollsByTableId.keySet().removeIf(tableId -> snapshot.findTable(tableId).isEmpty());
       for (TableSnapshot table : snapshot.getTables()) {
         try {
