@@ -51,7 +51,8 @@ final class SketchStates {
 
     @Override
     public Object computeResult() {
-      return Math.round(sketch.getEstimate());
+      // The result of getEstimate depends on the order of updates and merges.
+      return Math.round(sketch.getCompositeEstimate());
     }
 
     private void reserveGrowth(long bytes) {
