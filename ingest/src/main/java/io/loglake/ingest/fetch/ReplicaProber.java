@@ -161,7 +161,7 @@ final class ReplicaProber {
 
   /**
    * Returns the leading {@code batches} that the {@link ReplicaVote} accepts. If there are none,
-   * the next fetch goes to another replica, or the position is read again without a vote.
+   * the next fetch goes to another replica, or the position is read again with the recorded votes.
    */
   List<FetchResult.SourceBatch> confirmByVote(
       Cursor cursor, Node node, List<FetchResult.SourceBatch> batches) {
@@ -171,11 +171,20 @@ final class ReplicaProber {
             batches,
             replicas.countInSyncReplicas(cursor),
             header -> markers.mayLackMarker(cursor, header));
-    if (decided.isEmpty()) {
-      if (cursor.vote.recordRejection(node.id())) {
-        cursor.failureCount++;
-      } else {
+    if (decided.isEmpty() && cursor.vote.isAbandoned()) {
+      // The markers of this replica may contradict the only response that the vote accepts.
+      markers.clearMarkers(cursor.partition.partition());
+      failures.switchReplica(
+          cursor,
+          node,
+          "The replicas disagree at offset %d: broker %d lacks records that most of them have"
+              .formatted(cursor.offset, node.id()));
+    } else if (decided.isEmpty()) {
+      cursor.vote.recordRejection(node.id());
+      if (cursor.vote.isAbandoned()) {
         cursor.restartConfirmation();
+      } else {
+        cursor.failureCount++;
       }
     }
     return decided;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -23,7 +24,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 final class ReplicaVote {
   private static final int MIN_REPLICA_COUNT = 3;
 
-  /** Each replica has been asked this many times before the vote is abandoned. */
+  /** Each replica has been asked this many times before missing votes are no longer awaited. */
   private static final int MAX_REJECTION_COUNT = 2;
 
   /** The offset deltas of the visible records in each replica's response, by base offset. */
@@ -55,27 +56,33 @@ final class ReplicaVote {
       List<SourceBatch> batches,
       int replicaCount,
       Predicate<RecordBatch> mayLackMarker) {
-    if (isAbandoned || replicaCount < MIN_REPLICA_COUNT) {
+    if (replicaCount < MIN_REPLICA_COUNT) {
       return batches;
     }
+    int voterCount = isAbandoned ? recordsByNodeId.size() : replicaCount;
     List<SourceBatch> decided = new ArrayList<>();
     long startOffset = Long.MIN_VALUE;
     for (SourceBatch batch : batches) {
       RecordBatch header = batch.header();
       BitSet records =
           getRecords(Objects.requireNonNull(recordsByNodeId.get(nodeId)), header.baseOffset());
-      if (!acceptsRemovals(header, records, startOffset, replicaCount)) {
+      // With enough voters, the later batches can get a majority at their own position.
+      boolean needsMajority =
+          !isAbandoned || (!decided.isEmpty() && voterCount >= MIN_REPLICA_COUNT);
+      if (!acceptsRemovals(header, records, startOffset, voterCount, needsMajority)) {
         break;
       }
       // Half of the replicas include an intact one, so a tie needs no further vote.
       if (records.isEmpty()
           || !mayLackMarker.test(header)
-          || 2 * countVotes(header.baseOffset(), other -> !other.isEmpty()) >= replicaCount) {
+          || 2 * countVotes(header.baseOffset(), other -> !other.isEmpty()) >= voterCount) {
         decided.add(batch);
-      } else if (hasMajority(header.baseOffset(), BitSet::isEmpty, replicaCount)) {
+      } else if (hasMajority(header.baseOffset(), BitSet::isEmpty, voterCount)) {
         decided.add(new SourceBatch(header, batch.bytes(), false, null, true));
-      } else {
+      } else if (needsMajority) {
         break;
+      } else {
+        decided.add(batch);
       }
       startOffset = header.nextOffset();
     }
@@ -84,10 +91,14 @@ final class ReplicaVote {
     return needsResponse ? List.of() : decided;
   }
 
-  /** Records that no batch of {@code nodeId} was accepted. Returns whether the vote continues. */
-  boolean recordRejection(int nodeId) {
-    isAbandoned = rejectionCountsByNodeId.merge(nodeId, 1, Integer::sum) > MAX_REJECTION_COUNT;
-    return !isAbandoned;
+  /** Records that no batch of {@code nodeId} was accepted. */
+  void recordRejection(int nodeId) {
+    isAbandoned |= rejectionCountsByNodeId.merge(nodeId, 1, Integer::sum) > MAX_REJECTION_COUNT;
+  }
+
+  /** Returns whether a response is accepted unless most of those recorded contradict it. */
+  boolean isAbandoned() {
+    return isAbandoned;
   }
 
   void clearResponses() {
@@ -97,31 +108,38 @@ final class ReplicaVote {
   }
 
   /**
-   * Returns whether a majority also lacks each record of {@code header} that is not in {@code
+   * Returns whether the votes allow omitting each record of {@code header} that is not in {@code
    * records}, and the batches that any replica has from {@code startOffset} to it.
    */
   private boolean acceptsRemovals(
-      RecordBatch header, BitSet records, long startOffset, int replicaCount) {
+      RecordBatch header, BitSet records, long startOffset, int voterCount, boolean needsMajority) {
+    // Each record has its own vote, because a stale replica removes others than an intact one.
+    BiPredicate<Long, Predicate<BitSet>> mayOmit =
+        (baseOffset, lacksRecords) ->
+            needsMajority
+                ? hasMajority(baseOffset, lacksRecords, voterCount)
+                : !hasMajority(baseOffset, lacksRecords.negate(), voterCount);
     boolean mayLackRecords = !header.isControlBatch() && HeaderConfirmation.isRewritten(header);
     // A gap is confirmed by a second response, but two of five replicas may both be stale.
     boolean needsQuorum =
         mayLackRecords || (header.baseOffset() > startOffset && recordsByNodeId.size() > 1);
-    return (!needsQuorum || hasMajority(header.baseOffset(), _ -> true, replicaCount))
-        && (!mayLackRecords || acceptsVersion(header.baseOffset(), records, replicaCount))
+    return (!needsQuorum || mayOmit.test(header.baseOffset(), _ -> true))
+        && (!mayLackRecords
+            || findOmittedRecords(header.baseOffset(), records).stream()
+                .allMatch(delta -> mayOmit.test(header.baseOffset(), other -> !other.get(delta))))
         && recordsByNodeId.values().stream()
             .flatMap(
                 response -> response.subMap(startOffset, header.baseOffset()).entrySet().stream())
             .filter(skipped -> !skipped.getValue().isEmpty())
-            .allMatch(skipped -> hasMajority(skipped.getKey(), BitSet::isEmpty, replicaCount));
+            .allMatch(skipped -> mayOmit.test(skipped.getKey(), BitSet::isEmpty));
   }
 
-  /** Each record has its own vote, because a stale replica removes others than an intact one. */
-  private boolean acceptsVersion(long baseOffset, BitSet records, int replicaCount) {
+  /** Returns the offset deltas that any replica has at {@code baseOffset}, less {@code records}. */
+  private BitSet findOmittedRecords(long baseOffset, BitSet records) {
     var omitted = new BitSet();
     recordsByNodeId.values().forEach(response -> omitted.or(getRecords(response, baseOffset)));
     omitted.andNot(records);
-    return omitted.stream()
-        .allMatch(delta -> hasMajority(baseOffset, other -> !other.get(delta), replicaCount));
+    return omitted;
   }
 
   private boolean hasMajority(long baseOffset, Predicate<BitSet> recordFilter, int replicaCount) {
@@ -142,8 +160,9 @@ final class ReplicaVote {
   }
 
   /**
-   * Decompresses only a batch that log compaction has removed records from. Message formats 0 and 1
-   * have no record count, and are not voted on.
+   * Decompresses only a batch that log compaction has removed records from. Its tombstones have no
+   * vote: they never become rows, and expire at another time on each replica. Message formats 0 and
+   * 1 have no record count, and are not voted on.
    */
   private static BitSet readOffsetDeltas(SourceBatch batch, BufferSupplier buffers) {
     var deltas = new BitSet();
@@ -154,7 +173,9 @@ final class ReplicaVote {
       } else {
         try (var records = header.skipKeyValueIterator(buffers)) {
           records.forEachRemaining(
-              record -> deltas.set(Math.toIntExact(record.offset() - header.baseOffset())));
+              record ->
+                  deltas.set(
+                      Math.toIntExact(record.offset() - header.baseOffset()), record.hasValue()));
         }
       }
     }

@@ -38,11 +38,37 @@ class ReplicaVoteTest {
   })
   void returnsTheBatchesThatAMajorityAccepts(
       String description, int replicaCount, String responses, String expectedOffsets) {
+    assertThat(decideFirstResponse(new ReplicaVote(), replicaCount, responses))
+        .as(description)
+        .isEqualTo(expectedOffsets);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "two responses decide nothing, 3, 0:2 10:5 20:5 | 0:5 20:5, 0 10 20",
+    "records that a majority has, 3, 0:2 | 0:5 | 0:5, ''",
+    "a batch that a majority has, 3, 0:5 20:5 | 0:5 5:5 20:5 | 0:5 5:5 20:5, 0",
+    "a batch that a majority lacks, 3, 10:5 20:5 | 20:5 | 20:5, 20",
+    "three of four omit a batch, 4, 10:5 20:5 | 20:5 | 20:5, 20",
+    "three of four reject a version, 4, 0:2 | 0:5 | 0:5, ''",
+    "a tie rejects no version, 4, 0:2 | 0:2 | 0:5 | 0:5, 0",
+    "a later batch needs a majority, 4, 0:5 10:5 20:5 | 0:5 20:5 | 0:5, 0"
+  })
+  void appliesTheRecordedVotesAfterAbandonment(
+      String description, int replicaCount, String responses, String expectedOffsets) {
+    var vote = new ReplicaVote();
+    IntStream.of(1, 1, 1, 2).forEach(vote::recordRejection);
+
+    assertThat(decideFirstResponse(vote, replicaCount, responses))
+        .as(description)
+        .isEqualTo(expectedOffsets);
+  }
+
+  private static String decideFirstResponse(ReplicaVote vote, int replicaCount, String responses) {
     List<List<SourceBatch>> parsed =
         Stream.of(responses.split(" \\| "))
             .map(text -> Stream.of(text.split(" ")).map(ReplicaVoteTest::parseBatch).toList())
             .toList();
-    var vote = new ReplicaVote();
     for (int nodeId = 0; nodeId < parsed.size(); nodeId++) {
       vote.recordResponse(nodeId, parsed.get(nodeId));
     }
@@ -51,13 +77,10 @@ class ReplicaVoteTest {
         vote.decideBatches(
             0, parsed.getFirst(), replicaCount, header -> header.baseOffset() == UNMARKED_OFFSET);
 
-    assertThat(
-            decided.stream()
-                .filter(SourceBatch::isVisible)
-                .map(batch -> Long.toString(batch.header().baseOffset()))
-                .collect(Collectors.joining(" ")))
-        .as(description)
-        .isEqualTo(expectedOffsets);
+    return decided.stream()
+        .filter(SourceBatch::isVisible)
+        .map(batch -> Long.toString(batch.header().baseOffset()))
+        .collect(Collectors.joining(" "));
   }
 
   @Test

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,8 +27,29 @@ class StaleReplicaTest {
     var random = new Random(new Random(seed).nextLong());
     int replicaCount = Math.max(3, 2 + seed % 4);
     CompactedLog history = CompactedLog.generateLog(random);
-    List<CompactedLog> logs = generateReplicas(history, replicaCount, random);
+    CompactedLog leader = history.compactLog(history.batches().size(), true);
+    List<CompactedLog> logs =
+        generateReplicas(history, leader, replicaCount, log -> compactPrefix(log, random), random);
 
+    assertExactRead(history, logs, random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTombstoneSeeds")
+  void readsEachCurrentRecordDespiteTombstonesAndEmptiedBatches(int seed) throws IOException {
+    var random = new Random(new Random(seed).nextLong());
+    int replicaCount = Math.max(3, 2 + seed % 4);
+    CompactedLog history = CompactedLog.generateLog(random).generateTombstones(random);
+    CompactedLog leader = compactWithExpiry(history, random);
+    List<CompactedLog> logs =
+        generateReplicas(
+            history, leader, replicaCount, log -> compactWithExpiry(log, random), random);
+
+    assertExactRead(history, logs, random);
+  }
+
+  private static void assertExactRead(CompactedLog history, List<CompactedLog> logs, Random random)
+      throws IOException {
     List<Long> offsets = fetchVisibleOffsets(logs, random);
 
     CompactedLog current = history.compactLog(history.batches().size(), true);
@@ -44,19 +67,27 @@ class StaleReplicaTest {
     return IntStream.concat(IntStream.range(0, 60), IntStream.of(273, 413, 3085, 2967, 4270));
   }
 
-  /** The stale replicas were down while the first one removed markers. */
+  /** The high seeds are rare layouts of N980. */
+  private static IntStream listTombstoneSeeds() {
+    return IntStream.concat(IntStream.range(0, 40), IntStream.of(23786, 70146, 217850, 269622));
+  }
+
+  /** The stale replicas were down while {@code leader} removed markers. */
   private static List<CompactedLog> generateReplicas(
-      CompactedLog history, int replicaCount, Random random) {
-    CompactedLog leader = history.compactLog(history.batches().size(), true);
+      CompactedLog history,
+      CompactedLog leader,
+      int replicaCount,
+      UnaryOperator<CompactedLog> cleaner,
+      Random random) {
     List<CompactedLog> logs = new ArrayList<>(List.of(leader));
     while (2 * logs.size() <= replicaCount) {
-      logs.add(compactPrefix(history, random));
+      logs.add(cleaner.apply(history));
     }
     List<Long> markerOffsets = new ArrayList<>(history.createTransactionIndex().keySet());
     markerOffsets.add(random.nextLong(history.getEndOffset()));
     while (logs.size() < replicaCount) {
       long downOffset = markerOffsets.get(random.nextInt(markerOffsets.size()));
-      logs.add(compactPrefix(history.replicateFrom(leader, downOffset), random));
+      logs.add(cleaner.apply(history.replicateFrom(leader, downOffset)));
     }
     Collections.shuffle(logs, random);
     return logs;
@@ -66,6 +97,17 @@ class StaleReplicaTest {
     int batchCount = log.batches().size();
     return log.compactLog(
         Math.min(batchCount, random.nextInt(2 * batchCount)), random.nextBoolean());
+  }
+
+  /** Kafka retains the header of a cleaning's last batch, and of each producer's last one. */
+  private static CompactedLog compactWithExpiry(CompactedLog log, Random random) {
+    int batchCount = log.batches().size();
+    int endIndex = Math.min(batchCount, batchCount / 2 + random.nextInt(batchCount));
+    long[] expiryOffsets = {0, random.nextLong(log.getEndOffset()), Long.MAX_VALUE, Long.MAX_VALUE};
+    return log.compactLog(
+        endIndex,
+        expiryOffsets[random.nextInt(expiryOffsets.length)],
+        batch -> batch.equals(log.batches().get(endIndex - 1)) || random.nextInt(8) == 0);
   }
 
   /** Throws if the fetcher does not reach the end of the logs. */
@@ -105,7 +147,9 @@ class StaleReplicaTest {
     List<Long> offsets = new ArrayList<>();
     batches.stream()
         .filter(FetchResult.SourceBatch::isVisible)
-        .forEach(batch -> batch.header().forEach(record -> offsets.add(record.offset())));
+        .flatMap(batch -> StreamSupport.stream(batch.header().spliterator(), false))
+        .filter(record -> record.hasValue())
+        .forEach(record -> offsets.add(record.offset()));
     return offsets;
   }
 }
