@@ -15,13 +15,12 @@
 
 - A response may pass over another replica's batch, or have a rewritten one, only if a majority lacks each of the omitted records ([N810](bug-N810-vote-on-record-counts.md)). Otherwise another replica serves the batch. This holds for batches outside transactions too.
 - A transactional batch before a gap is read if at least half have it, and omitted if a majority has removed or aborted it. One stale or corrupt replica has one vote, so it decides neither.
-- If three responses of one replica get no majority, the position is read again without a vote. An unreadable replica therefore stalls nothing.
+- If three responses of one replica get no majority, the position is read again, and only the recorded votes count ([N980](bug-N980-tombstone-ends-replica-vote.md)). An unreadable replica therefore stalls nothing.
 
 **Cost.** A compacted range is fetched from up to three replicas, and up to four times while an in-sync replica is unreadable. A log without gaps or rewritten batches needs no further fetch.
 Two stale replicas of three outvote the intact one, even if it leads. Its committed batch is then always omitted; without the vote, it was read if it began a response.
 
-**What remains.** Fewer than three readable replicas, and a stale majority. The vote is also abandoned if every version of a batch lacks a record that a majority has.
-By the code, expired tombstones can cause that; no test shows it.
+**What remains.** Fewer than three readable replicas, and a stale majority.
 
 **Why a stale majority has no complete fix.** The leader has `0:a 1:C 3:commit 8:T 9:commit`, and both followers `0:a 3:commit 4:X 8:T 9:commit`. Two histories leave these headers:
 

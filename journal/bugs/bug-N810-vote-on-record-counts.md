@@ -17,6 +17,6 @@ Removing the vote: of 26 topics that were built to defeat it, 12 then lost recor
 
 **Test.** `ReplicaVoteTest.rejectsAVersionThatLacksARecordOfTheMajority`, and `StaleReplicaTest`, which generates three to five replicas with a stale minority.
 Before the fix, 47 of 2,000 seeds lost a current record or saved an aborted one. The other causes among them were [N940](bug-N940-cleared-marker-index-skips-vote.md),
-[N941](bug-N941-marker-index-of-another-replica.md) and [N942](bug-N942-vote-of-four-or-five-replicas.md). Now none of 10,000 does. Its model has no tombstones and no emptied batches.
+[N941](bug-N941-marker-index-of-another-replica.md) and [N942](bug-N942-vote-of-four-or-five-replicas.md). Now none of 10,000 does. That model had no tombstones, which caused [N980](bug-N980-tombstone-ends-replica-vote.md).
 
 On three real brokers with the layout above, two of six replica orders lost 40 records before the fix, and none after it. The stale replica must be the first follower that is asked.

@@ -10,7 +10,7 @@ the position was read without one, and a stale replica's response lost current r
 **Fix.** If an index of several replicas contradicts an aborted batch before a gap, `MarkerVerifier` builds it again from the replica that served the batch. A contradiction within one log is still an error.
 
 **Not changed.** A committed batch that another replica's abort marker contradicts is still refused: with two replicas, that refusal hides a stale replica's aborted batch.
-If the batch is only superseded, the refusal can still end the vote. That happened in 1 of 6,000 seeds, whose result was exact.
+If the batch is only superseded, the refusal can still end the wait for a majority. That happened in 1 of 6,000 seeds, whose result was exact.
 
 **Cost.** One more search for the marker.
 
