@@ -12,7 +12,9 @@
 and a transactional batch before a gap is still omitted if most lack it. Such a refusal clears the marker index, which may contradict the only acceptable response ([N941](bug-N941-marker-index-of-another-replica.md)).
 
 **Cost.** If every version lacks a value that most have, the partition is `stalled` ("The replicas disagree") until a replica's log cleaner changes the vote. In the model, that needs most replicas to have been down for longer than `delete.retention.ms`.
-The vote on record counts read such a log, and was wrong for about half of them. The rejected records of a table can still lack a tombstone, or have an aborted one.
+Of 400,000 such seeds, 36 stall. The vote on record counts was wrong for 20 of them, and exact for 16, four of which have only one stale replica.
+With two or three stale replicas of four, both votes are often wrong, and on different seeds: 81 of 2,000 seeds of all replica counts now, and 73 with record counts.
+The rejected records of a table can still lack a tombstone, or have an aborted one.
 
 **Failed attempt.** Refusing a version that lacks a record of only half of the replicas stalled many more of those logs, mostly with four replicas.
 
