@@ -21,6 +21,9 @@ public final class ColumnUsage {
   private static final double MIN_KEPT_SCORE = 0.1;
   private static final long SHARED_USE_MILLIS = 120_000;
 
+  /** How long {@link #addSharedColumns} has no effect after {@link #clearColumns}. */
+  private static final long SHARING_PAUSE_MILLIS = 600_000;
+
   private final Map<Column, Usage> usageByColumn = new ConcurrentHashMap<>();
 
   private final Map<Column, Long> sharingMillisByColumn = new ConcurrentHashMap<>();
@@ -29,6 +32,8 @@ public final class ColumnUsage {
 
   /** Null while too few queries have run for any column to be rare. */
   private volatile @Nullable IntSet commonFieldIds;
+
+  private volatile long sharingResumeMillis = Long.MIN_VALUE;
 
   private record Usage(double score, long updateMillis, int queryHash) {
     double getScore(long nowMillis) {
@@ -58,7 +63,16 @@ public final class ColumnUsage {
    * Counts {@code columns}, which other nodes or an earlier process scanned, as in use for a while.
    */
   public void addSharedColumns(List<Column> columns, long nowMillis) {
-    columns.forEach(column -> sharingMillisByColumn.put(column, nowMillis));
+    if (nowMillis >= sharingResumeMillis) {
+      columns.forEach(column -> sharingMillisByColumn.put(column, nowMillis));
+    }
+  }
+
+  /** Stops the prefetch of all columns until queries on this node scan them again. */
+  void clearColumns(long nowMillis) {
+    sharingResumeMillis = nowMillis + SHARING_PAUSE_MILLIS;
+    sharingMillisByColumn.clear();
+    usageByColumn.clear();
   }
 
   /**

@@ -107,6 +107,7 @@ public final class SegmentCache implements AutoCloseable {
           (write, _) -> write.run());
   private final CacheCheckpointer checkpointer;
   private final long maxIndexHeapBytes;
+  private final ColumnHeapLimit columnHeapLimit;
   private final long standbyRowsPerHousekeeping;
   private final long erasureIntervalMillis;
   private long lastErasureMillis;
@@ -135,6 +136,7 @@ public final class SegmentCache implements AutoCloseable {
     largeBuildPermits = new Semaphore(1 + node.coreCount() / 4);
     replacementBudget = new ReplacementBudget(clock, node.coreCount());
     maxIndexHeapBytes = node.heapBytes() / 16;
+    columnHeapLimit = new ColumnHeapLimit(node.heapBytes());
     indexSources = new IndexSources(node.heapBytes() / 100);
     standbyRowsPerHousekeeping =
         STANDBY_ROWS_PER_CORE_SECOND
@@ -250,6 +252,7 @@ public final class SegmentCache implements AutoCloseable {
           budget ->
               Math.min(0, budget) + (isWarm ? standbyRowsPerHousekeeping / backgroundSlowdown : 0));
     }
+    columnHeapLimit.dropExcessColumns(tables.values());
     for (TableCache table : tables.values()) {
       table.expireCompactions();
       table.columnUsage.updateRareColumns(clock.millis());

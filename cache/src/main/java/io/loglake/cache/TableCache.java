@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.collect.Lists;
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.block.BlockGroup;
+import io.loglake.cache.column.ColumnCodec;
 import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.derived.Derivation;
 import io.loglake.cache.derived.DerivedColumns;
@@ -28,6 +29,8 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -126,7 +129,7 @@ public final class TableCache {
 
   private boolean isWide(Column column) {
     return column.fieldId() != getSchema().bucketFieldId()
-        && codecs.getCurrent().getCodec(column).isWide();
+        && codecs.getCurrent().findCodec(column).filter(ColumnCodec::isWide).isPresent();
   }
 
   public ColumnUsage getColumnUsage() {
@@ -327,7 +330,34 @@ public final class TableCache {
     erasedVersion = firstRetainedSnapshotId;
   }
 
-  private List<Segment> listSegments() {
+  /**
+   * Drops the codecs of all columns, with their blocks and all indexes. Running scans keep their
+   * generation; the next call drops the blocks that they insert.
+   */
+  void dropColumns() {
+    columnUsage.clearColumns(clock.millis());
+    codecs.replaceAllCodecs();
+    for (Segment segment : listSegments()) {
+      blocks.dropBlocks(segment.getBlocks(), codecs::isObsolete);
+      segment.getPrefetchedFieldIds().clear();
+    }
+  }
+
+  /** Returns {@code tables} in descending order of the time of their last query. */
+  public static List<TableCache> sortByLastQuery(Collection<TableCache> tables) {
+    // Each time is read once, because queries change it during the sort.
+    return tables.stream()
+        .map(table -> Map.entry(table, table.getLastQueryMillis()))
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private long getLastQueryMillis() {
+    return shards.values().stream().mapToLong(ShardCache::getLastQueryMillis).max().orElse(0);
+  }
+
+  List<Segment> listSegments() {
     return shards.values().stream().flatMap(shard -> shard.listSegments().stream()).toList();
   }
 

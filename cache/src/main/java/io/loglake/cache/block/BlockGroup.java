@@ -130,6 +130,15 @@ public final class BlockGroup {
         .sum();
   }
 
+  public long getEntryCount() {
+    return entries.size();
+  }
+
+  /** Returns the number of entries of columns, including those whose block was evicted. */
+  public long countColumnEntries() {
+    return entries.keySet().stream().filter(BlockKey.ColumnValues.class::isInstance).count();
+  }
+
   /** Raises the score of the block {@code key}, if it is cached, to {@code minScore}. */
   public void raiseScore(BlockKey key, float minScore) {
     CacheEntry entry = entries.get(key);

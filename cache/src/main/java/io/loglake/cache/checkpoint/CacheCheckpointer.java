@@ -110,9 +110,12 @@ public final class CacheCheckpointer {
     ManifestBudget budget = new ManifestBudget(maxManifestBytes);
     List<TableManifest> manifests =
         Stream.concat(
-                restorableTables.values().stream().map(table -> table.limitSize(budget)),
-                tables.stream()
+                restorableTables.values().stream()
+                    .filter(table -> budget.tryAdmitTable(table.listColumns()))
+                    .map(table -> table.limitSize(budget)),
+                TableCache.sortByLastQuery(tables).stream()
                     .filter(table -> !table.getShards().isEmpty())
+                    .filter(table -> budget.tryAdmitTable(table.getSchema().columns()))
                     .map(table -> TableManifest.describeTable(table, budget)))
             .toList();
     Set<String> fileNames = listFileNames(manifests);

@@ -1,19 +1,39 @@
 package io.loglake.cache.checkpoint;
 
+import io.loglake.cache.checkpoint.TableManifest.StoredColumn;
 import io.loglake.cache.checkpoint.TableManifest.StoredSet;
 import io.loglake.cache.dictionary.StoredDictionary;
 import io.loglake.core.Json;
+import io.loglake.core.table.Column;
 import java.util.List;
 
-/** Limits the JSON size of the dictionaries and the file sets in one manifest. Not thread-safe. */
+/**
+ * Limits the JSON size of the columns, dictionaries and file sets in a manifest. Not thread-safe.
+ */
 final class ManifestBudget {
+  private long remainingColumnBytes;
   private long remainingDictionaryBytes;
   private long remainingSetBytes;
 
-  /** Leaves a sixth of {@code maxManifestBytes} for the definitions of the columns. */
   ManifestBudget(long maxManifestBytes) {
+    remainingColumnBytes = maxManifestBytes / 6;
     remainingDictionaryBytes = maxManifestBytes / 3;
     remainingSetBytes = maxManifestBytes / 2;
+  }
+
+  /**
+   * Charges a table with {@code columns} and no dictionary, or returns false if it does not fit.
+   */
+  boolean tryAdmitTable(List<Column> columns) {
+    List<StoredColumn> stored =
+        columns.stream().map(column -> new StoredColumn(column, false, List.of())).toList();
+    int jsonBytes =
+        Json.encode(new TableManifest(Long.MIN_VALUE, Long.MIN_VALUE, List.of(), stored)).length;
+    if (jsonBytes > remainingColumnBytes) {
+      return false;
+    }
+    remainingColumnBytes -= jsonBytes;
+    return true;
   }
 
   /**

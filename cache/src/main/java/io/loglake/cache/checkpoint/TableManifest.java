@@ -118,6 +118,10 @@ record TableManifest(
             .toList());
   }
 
+  List<Column> listColumns() {
+    return columns.stream().map(StoredColumn::column).toList();
+  }
+
   Stream<String> listFileNames() {
     return sets.stream()
         .flatMap(set -> set.segments.stream())

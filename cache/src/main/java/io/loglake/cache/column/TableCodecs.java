@@ -50,6 +50,10 @@ public final class TableCodecs {
       return Optional.ofNullable(codecByFieldId.get(column.fieldId()));
     }
 
+    public int getCodecCount() {
+      return codecByFieldId.size();
+    }
+
     /** An index may hold codes of any column, so each generation has its own. */
     public BlockKey qualifyKey(BlockKey key) {
       return key instanceof BlockKey.Index index ? new GenerationIndex(this, index) : key;
@@ -109,6 +113,11 @@ public final class TableCodecs {
                 .anyMatch(dictionary -> dictionary.getCodeLimit() > 1 || dictionary.isFull()));
   }
 
+  /** Starts a generation that has no codec. */
+  public void replaceAllCodecs() {
+    replaceCodecs(_ -> true);
+  }
+
   private synchronized Set<Integer> replaceCodecs(Predicate<ColumnCodec> isReplaced) {
     Set<Integer> fieldIds =
         Set.copyOf(Maps.filterValues(current.codecByFieldId, isReplaced::test).keySet());
@@ -127,7 +136,8 @@ public final class TableCodecs {
   public boolean isObsolete(BlockKey key) {
     return key instanceof GenerationIndex index
         ? !index.generation.equals(current)
-        : key instanceof ColumnCodec && !current.codecByFieldId.containsValue(key);
+        : key instanceof ColumnCodec codec
+            && !codec.equals(current.codecByFieldId.get(codec.getFieldId()));
   }
 
   /** Frees the dictionaries of a column that no scan uses any more. */

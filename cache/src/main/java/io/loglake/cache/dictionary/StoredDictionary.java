@@ -16,6 +16,9 @@ public record StoredDictionary(long[] numbers, byte[] text, int[] textOffsets, l
   /** The manifest is built on the heap every 30 seconds. */
   private static final long MAX_VALUE_BYTES = 8 << 20;
 
+  /** The field names, the punctuation and {@code rowCount}. */
+  private static final long FIXED_JSON_BYTES = 80;
+
   /** Returns null if {@code dictionary} is too large, or has no capacity left for new values. */
   public static @Nullable StoredDictionary tryCopyFrom(ValueDictionary dictionary) {
     if (dictionary.getValueBytes() > MAX_VALUE_BYTES
@@ -29,9 +32,12 @@ public record StoredDictionary(long[] numbers, byte[] text, int[] textOffsets, l
             ((LongVector) values).values(), new byte[0], new int[0], dictionary.getRowCount());
   }
 
-  /** Returns an upper bound for the arrays as JSON: base64 text and comma-separated decimals. */
+  /** Returns an upper bound for the JSON, with base64 text and comma-separated decimals. */
   public long estimateJsonBytes() {
-    return 4L * Math.ceilDiv(text.length, 3) + 8L * textOffsets.length + 21L * numbers.length;
+    return FIXED_JSON_BYTES
+        + 4L * Math.ceilDiv(text.length, 3)
+        + 8L * textOffsets.length
+        + 21L * numbers.length;
   }
 
   /**

@@ -4,7 +4,8 @@ import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.Json;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -14,6 +15,9 @@ import java.util.Map;
  */
 final class StoredColumnUsage {
   private static final String PROPERTY_KEY = "query/columns_in_use";
+
+  /** Bounds the table ids and field ids together, so that their JSON fits one property. */
+  private static final int MAX_ID_COUNT = 40_000;
 
   private final Catalog catalog;
 
@@ -35,15 +39,24 @@ final class StoredColumnUsage {
 
   /**
    * Replaces the entries of the tables in {@code fieldIdsByTable}, and deletes those of dropped
-   * tables.
+   * tables. Omits the tables beyond {@link #MAX_ID_COUNT}, and those not replaced before the
+   * others.
    */
   void updateColumns(Map<Long, List<Integer>> fieldIdsByTable, CatalogSnapshot snapshot) {
     Catalog.Property property = catalog.getProperties(PROPERTY_KEY).get(PROPERTY_KEY);
     Map<Long, List<Integer>> stored = readColumns();
-    Map<Long, List<Integer>> updated = new HashMap<>(stored);
+    Map<Long, List<Integer>> updated = new LinkedHashMap<>();
     fieldIdsByTable.forEach(
         (tableId, fieldIds) -> updated.put(tableId, fieldIds.stream().sorted().toList()));
+    stored.forEach(updated::putIfAbsent);
     updated.keySet().removeIf(tableId -> snapshot.findTable(tableId).isEmpty());
+    int idCount = 0;
+    for (Iterator<List<Integer>> lists = updated.values().iterator(); lists.hasNext(); ) {
+      idCount += 1 + lists.next().size();
+      if (idCount > MAX_ID_COUNT) {
+        lists.remove();
+      }
+    }
     if (!updated.equals(stored)) {
       catalog.compareAndSetProperty(
           PROPERTY_KEY,
