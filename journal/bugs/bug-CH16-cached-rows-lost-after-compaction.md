@@ -32,3 +32,5 @@ Not built: avoiding streaming for all cached shards after one failure would load
 **Retest** (independent model tester, memory). With a third of the files unreachable, 21 answers were right and 27 statements got `58030`. The cache was partly cold, so this does not confirm the fix.
 
 **Retest** (independent model tester, planner). Cached statements stayed right with all blob nodes killed. That a third attempt ran is not confirmed.
+
+**Retest** (independent model tester, operator's tools). A compacted file's three holders were killed three times, and 72 of 72 answers were right. Streamed scans were not forced.

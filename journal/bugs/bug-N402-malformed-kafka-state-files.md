@@ -18,3 +18,5 @@
 A second file was rejected, because the two could not be replaced atomically. Tests: `MetadataLogScanTest.readsNoChangedElectionStateAfterAFlippedBit`, `MetadataRepairTest.startsWithChangedIdsInStateFiles` and `MetadataLogTransferTest.findsAMissingElectionStateOnlyAfterAnElection`.
 
 **Retest** (independent model tester, Kafka). Upgrades, kills and power losses gave no false report. No file was corrupted.
+
+**Retest** (independent model tester, operator's tools). Each of the four state files was corrupted on one real node, which recovered each time.

@@ -16,3 +16,5 @@
 
 **Remainder, fixed.** That node exited, so a cluster of one process could not even answer queries. It now stays unready, logs the file's name and tries again, as a node with peers does.
 `refusesToStartWithoutAnIntactCopy` expected the exit; it now requires two failed starts that name the file and leave it unchanged.
+
+**Retest** (independent model tester, operator's tools). After three bit flips in the only controller's log, all 550 rows arrived.

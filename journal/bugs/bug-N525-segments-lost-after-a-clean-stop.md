@@ -46,3 +46,5 @@ A start first tries to [copy the segment](bug-N570-gap-deletes-the-only-copies.m
 `SegmentManifestTest.findsASegmentThatVanishesAfterACrashDuringTrimming` is expected to fail.
 
 **Retest** (independent model tester, Kafka). Nine faults during segment rolls, trimming and log compaction, after an upgrade from 53112ab3, lost none of 14,879 records and gave no false report. No segment was deleted after a crash.
+
+**Retest** (independent model tester, operator's tools). Segments were deleted or truncated after two crashes, and the replicas ended identical.

@@ -19,3 +19,5 @@ the local leader epochs and the recorded size, so a compacted log usually still 
 
 **Open.** With `kafka.accept_data_loss`, a gap is not refilled from a node that starts later. Kafka cannot insert a segment into an open log, and a remembered gap would make the next ordinary start wait again.
 `LostSegmentTest.refillsAKeptGapFromANodeThatStartsLater` is expected to fail.
+
+**Retest** (independent model tester, operator's tools). With a middle segment deleted on all three nodes, the later segments survived. Ingest then stalled: N930.

@@ -13,3 +13,5 @@
 **Cost.** That error while a partition has no leader, for a topic that LogLake created and no table reads.
 
 **Retest** (independent model tester, source topics). Only read.
+
+**Retest** (independent model tester, operator's tools). With the only replica that had records killed, `CREATE TABLE` gave `58030`.

@@ -14,3 +14,5 @@ Only the unit test shows it. On the real programs, about 20 pauses of a writer w
 **Cost.** If a writer stops within a trim and no later pass visits the topic, as after `DROP TABLE`, `CREATE TABLE` on it fails for 5 minutes from the first attempt, however old the lock is. `kafka_start = 'latest'` does not wait.
 
 **Retest** (independent model tester, source topics). Only read.
+
+**Retest** (independent model tester, operator's tools). With the writer's clock 10 minutes back and its trim held in a proxy, `CREATE TABLE` gave `58030`.

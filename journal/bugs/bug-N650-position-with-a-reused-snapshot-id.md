@@ -9,3 +9,5 @@
 - **Cost:** A position without that field admits no disk. An admitted disk replaces it within a second.
 
 **Retest** (independent model tester, catalog). A cold start of four of seven nodes still takes writes. A reused snapshot id was not run.
+
+**Retest** (independent model tester, operator's tools). With a reused snapshot id and only the old position files put back, the write was refused; the control's succeeded.

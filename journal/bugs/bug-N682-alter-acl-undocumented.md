@@ -7,3 +7,5 @@
 **Cause.** Kafka authorizes `CreatePartitions` by Alter on the topic.
 
 **Fix.** `docs/operations/kafka.md` lists it. No code changed, so there is no test.
+
+**Retest** (independent model tester, operator's tools). On an external Kafka with ACLs, adding partitions needed Alter, and trimming and erasure worked.

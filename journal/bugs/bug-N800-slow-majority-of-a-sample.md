@@ -16,3 +16,5 @@ or if no time is confirmed yet, the background thread samples all hosts. With re
 **Test.** `PeerClocksTest.clusterClockOutvotesASlowMinorityOfNineHosts`, `confirmedClusterClockIsNeverBehindInGeneratedClusters`, `clusterClockCallsFivePeersWhileTheyAgreeWithTheConfirmedTime`.
 
 **Cost.** While clocks disagree or no time is confirmed, each member calls every running host up to once a second. No log entry waits for those calls.
+
+**Retest** (independent model tester, clocks). Seven hosts, three of them 40 days slow, with kills and two catalog restarts: no commit was early, and all 60 rows stayed. Twelve or more hosts were not run.

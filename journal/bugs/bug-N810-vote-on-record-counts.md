@@ -20,3 +20,5 @@ Before the fix, 47 of 2,000 seeds lost a current record or saved an aborted one.
 [N941](bug-N941-marker-index-of-another-replica.md) and [N942](bug-N942-vote-of-four-or-five-replicas.md). Now none of 10,000 does. That model had no tombstones, which caused [N980](bug-N980-tombstone-ends-replica-vote.md).
 
 On three real brokers with the layout above, two of six replica orders lost 40 records before the fix, and none after it. The stale replica must be the first follower that is asked.
+
+**Retest** (independent model tester, replica vote). In 7 random runs on 3 to 5 real brokers, 6c826c46 was wrong in 22 partitions and 920a0c5d in none. Timed cleaners showed N980 and N981. Writer CPU time on very large batches was 0 to 50% higher, in single runs.

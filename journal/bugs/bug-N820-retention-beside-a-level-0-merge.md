@@ -14,3 +14,5 @@ With real processes, three of three tables showed a part of the day before the f
 **Test.** `RetentionTest.dropsAWholeDayWhileAMergeHoldsSomeOfItsLevel0Files`, `dropsADayAsSoonAsItsLevel0MergeEndsWhileLateRowsKeepArriving`.
 
 **Cost.** A day expires later by the rest of that merge. As before, partly expired level-0 files that together exceed the target file size are left for the check after their merge.
+
+**Retest** (independent model tester, clocks). With 1,323,000 records, 10% of them late, 15 deletions and a paused writer, none of 263 polls saw on-time rows dropped partly or early.

@@ -18,7 +18,7 @@ The rejected records of a table can still lack a tombstone, or have an aborted o
 
 **Failed attempt.** Refusing a version that lacks a record of only half of the replicas stalled many more of those logs, mostly with four replicas.
 
-**Not tried.** Merging the versions of a batch would avoid the stall.
+**Not tried.** Merging the versions of a batch would avoid the stall, which is [N990](bug-N990-no-version-has-all-records.md).
 
 **Test.** `ReplicaVoteTest.appliesTheRecordedVotesAfterAbandonment`, and `StaleReplicaTest.readsEachCurrentRecordDespiteTombstonesAndEmptiedBatches`.
 The layout is rare in that model: 4,000 consecutive seeds did not show it. Of 600,000 seeds, 604 have no version with all records of the majority. Of those, 13 failed before the fix, 16 with the vote on record counts, and none fails now.

@@ -12,7 +12,6 @@ These were seen once or only read. None has a test.
 | Catalog | With one member down, N87's resignations raised statement latency to 13 s. A 196 MiB catalog spent 15 s in full collections. |
 | Catalog | Each dropped table leaves two properties and seven metric series of a writer. |
 | Query | `GROUP BY` on 2.5 GB of wide keys took over 150 s on a busy machine. Wide arrays get `53200` at limits of 16 to 32 MiB. |
-| Query | The number of adaptive index entries has no heap bound. |
 | Kafka | A topic in message format 0.10 had duplicates in two of three runs, probably resends of a producer without idempotence. A clone with copied Kafka disks may contact the original's controllers. One hang like N210 is unexplained. |
 | Kafka | A rolled-back controller of three halted once during a restore, probably through N204's gap. No record was lost. `CREATE TABLE` gets `58030` for seconds after a clone's restore. |
 | Memory | SQL clients that pipeline small statements without reading each hold up to 256 KiB outside N214's limit. A canceled checkpoint releases its budget while its encoder may still run. |
@@ -21,19 +20,20 @@ These were seen once or only read. None has a test.
 | Ingest | A deposed leader's end offset could lower `freshness_ms`. |
 | Restore | `system.ingest_partitions.next_offset` goes back during a replay. |
 | Blob | In one run with three of seven disks rolled back, no node became ready, perhaps because those three held the newest backup. A process on the wrong bucket stays ready. |
-| Query | |
 | Kafka | A history of 431,480 records and 26 faults at ee982789 stored one record of a librdkafka producer twice. It was in flight for 12.6 s during a power loss and a clock step, beside an out-of-order sequence error, which fits WA19. The record has no offsets to prove that. |
 | Kafka | With over 4,000 deletions in a node's metadata log, `publishDeletions` can evict newer ones. On a full disk with earlier damage, `deleteTrimmedSegments` keeps the size lists, so the next start may report trimmed segments as lost. |
 | Compaction | `SpareCapacity` counts draining nodes as usable: beside a full node of their zone, a daily merge was admitted and failed. A nearly full node that is down is not excluded, so repair could fill it later. Level-1 files of a few very wide rows stayed at level 1. |
 | Restore | Under heavy load, tables gave `58030` for 50 to 90 s after a restore. A rolled-back catalog lists decommissioned blob nodes, and a plain restore was then refused. |
 | Catalog | With a relay isolated and the leader killed, under heavy load, one statement failed after 24 s instead of 20. |
-| SQL | `nullif('40000', 1::smallint)` answers, and some statements with `LIMIT 0 OFFSET n` fail, probably both unlike PostgreSQL. With 60 concurrent readers, `system.queries` omits healthy nodes that miss its 3 s. |
+| SQL | With 60 concurrent readers, `system.queries` omits healthy nodes that miss its 3 s. |
 | Query | Above 32 MiB, `StreamedColumn.releasePages` resets a window to 128 rows, which may slow scans of many files. On an overloaded S3 server, scans took up to 240 s. |
-| Clients | pyiceberg's `i != 4` returns NULL rows of an added column, unlike Spark and SQL. Importing a JSON array rewrites the whitespace and escapes of nested text. Duplicate keys count toward a record's 40 MiB of `PATH` copies. |
+| Clients | pyiceberg's `i != 4` returns NULL rows of an added column, unlike Spark and SQL. Duplicate keys count toward a record's 40 MiB of `PATH` copies. |
 | Ingest | Healthy compacted topics briefly report `stalled` with "The transaction index is corrupt". An in-sync third replica whose reads hang could cost each vote three timeouts of 10 s. `RESUME INGEST` failed with `58030` beside other DDL. |
-| Catalog | A restored catalog counts only the hosts that have registered again, so two slow clocks could confirm each other. |
-| Cache | The manifest's block list has no budget; past an eighth of the heap, every start would be cold. `SegmentReader.buildBlock` may overwrite, and so leak, a derived block that a miss within its builder loaded. |
 | Local cluster | A paused node escapes the version check. After the TLS files move, a partial `cluster start --set` fails on the old paths. |
+| Retention | Rows that a table without `retention` accepts from a slow clock can have the last commit's time, which matters if it gets a short `retention` later. While a slow clock makes checkpoints wait, `system.ingest_partitions` blames the writer. No test covers how `Node` connects `ClusterClock` to `CommitTimeCheck`. |
+| Ingest | Under a consumer quota of 200 KB/s with re-authentication every 15 s, ingest once stalled for 100 s. A table that is created and dropped in one transaction records no drop. |
+| Blob | With one of three blob nodes running 5% of the time, beside catalog faults, five writes reported `58030` ("in effect") after 17 to 19 s. Backups may wait for the slow node. |
+| Clients | Polars' `scan_iceberg` ignored the S3 endpoint that LogLake announces, and is unverified. |
 
 ## Changed tests
 

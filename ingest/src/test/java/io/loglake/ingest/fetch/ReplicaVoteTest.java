@@ -3,6 +3,7 @@ package io.loglake.ingest.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.ingest.fetch.FetchResult.SourceBatch;
+import io.loglake.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -103,6 +104,23 @@ class ReplicaVoteTest {
     vote.recordResponse(2, List.of(createBatch(0, IntStream.of(1, 2, 3, 4), true)));
 
     assertThat(vote.decideBatches(0, batches, 3, _ -> false)).isEqualTo(batches);
+  }
+
+  @Test
+  @ExpectedFailure(value = "N990", message = "An accepted response")
+  void continuesIfEachVersionLacksARecordOfTheMajority() {
+    List<List<SourceBatch>> responses =
+        Stream.of(IntStream.of(0, 1, 4), IntStream.of(1, 2, 4), IntStream.of(0, 2, 4))
+            .map(deltas -> List.of(createBatch(0, deltas, true)))
+            .toList();
+    var vote = new ReplicaVote();
+    IntStream.range(0, 3).forEach(nodeId -> vote.recordResponse(nodeId, responses.get(nodeId)));
+    IntStream.of(0, 1, 2, 0, 1, 2, 0).forEach(vote::recordRejection);
+
+    assertThat(IntStream.range(0, 3))
+        .as("An accepted response")
+        .anyMatch(
+            nodeId -> !vote.decideBatches(nodeId, responses.get(nodeId), 3, _ -> false).isEmpty());
   }
 
   private static SourceBatch parseBatch(String text) {
