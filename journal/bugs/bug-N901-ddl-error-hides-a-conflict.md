@@ -14,3 +14,5 @@ and at every level a changed definition of a written table. Nothing has been com
 **Cost.** The definition checks of `SERIALIZABLE` also run before the commit writes its files.
 
 **Rejected.** Reporting every DDL error of a commit as `40001`. Clients that race to create a table expect `42P07`.
+
+**Retest** (independent model tester, transactions). In 1,229 random interleavings, nothing was half applied, and 139 DDL errors became `40001`, none needlessly. 842 racing migrations each applied once. Two forms remain: N1020.

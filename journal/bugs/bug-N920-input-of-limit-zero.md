@@ -7,3 +7,5 @@
 - **Test:** `ZeroLimitTest`. Of 576 generated statements, all equal PostgreSQL but the 32 with a correlated `FULL JOIN` (`0A000`).
   `CanonicalPlanTest.buildsTheHashTableFromTheSmallerInput` now limits its scan to one row and joins two, since it needs the scan.
 - **Cost:** None.
+
+**Retest** (independent model tester, SQL and imports). Of 2,417 generated statements, 2,190 equal PostgreSQL and 227 give `0A000`. The changed `CanonicalPlanTest` is as strict. Subqueries in the arguments of `generate_series` or of an inner `LIMIT` are still evaluated.

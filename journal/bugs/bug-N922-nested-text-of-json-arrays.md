@@ -9,3 +9,5 @@
 - **Cost:** A buffer of up to 4 Mi characters. New rows can differ in nested text from rows of earlier imports, also within one resumed import.
 - **Open:** A record of several lines is still rewritten. Its source text would store the indentation, so an indented copy of a file would load other values than the file.
   A fix would remove whitespace outside strings and keep the escapes. Expected failure: `InputFileTest.keepsTheEscapesOfAnIndentedRecord`.
+
+**Retest** (independent model tester, SQL and imports). Ten encodings and layouts of 70,006 records equal the import of JSON lines. Killed imports of four versions resumed with each record once. One regression: [N1005](bug-N1005-unpaired-surrogate-in-utf-32.md).

@@ -17,3 +17,5 @@
 1. The cursor records the gap that each replica reports. If all assigned replicas report the same one, the fetcher returns a new result, and the writer commits the earlier rows and publishes a `StoppedPartition`. In-sync replicas are not enough, because a node that is down may have the records.
 2. `PositionResolver` examines the replicas again, and continues after the gap only if none has the records. It must tell a gap from a raised base offset, which the checksum omits.
 3. For a replica that never returns, `RESUME INGEST PARTITION ... OFFSET` accepts a stalled partition if the offset is the end of its gap.
+
+**Retest** (independent model tester, transactions). The remedy gave the right rows in five cases without transactions, and the changed assertions are right. With transactions it found N1021.

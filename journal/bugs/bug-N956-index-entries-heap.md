@@ -8,6 +8,5 @@
 - **On a cluster:** About 6,000 statements with ten new `NOT LIKE` patterns each ran four times, with a heap of 793 MiB. Before the fix, the entries grew to 55,624 and the live heap to 176 MB; with it, they stayed near 14,000 and 88 MB. Every count was right.
 - **Cost:** One more pass over the entries in each round. Each GiB of heap keeps up to 130,000 indexes; a dropped one is built again when needed.
 - **Limit:** The entries of columns, one for each segment and column, got their bound with [N970](bug-N970-heap-of-cached-columns.md).
-- **Limit:** The entries of columns, one for each segment and column, are still bounded only by the tiers.
 
 **Retest** (independent model tester, cache). 13,555 statements of 8 clients with a heap of 256 MiB all had right answers while indexes were dropped. Column entries still had no bound: N970.

@@ -7,8 +7,10 @@ N961: the catalog restarted while the second of two hosts was down; 1,000 of 2,0
 
 **Cause.** The leader refused those rows until more than half of all registered hosts had answered. Hosts that are gone stay registered, and some cannot be decommissioned.
 
-**Fix.** It refuses only if its time is also behind the last commit (`ClusterClock.isBehindLastCommit`), which right clocks never are.
+**Fix.** It refuses only if its time is also behind the last commit (`ClusterClock.isBehindLastCommit`), which right clocks are only after a commit by a fast one ([N1001](bug-N1001-fast-commit-stops-ingest.md)).
 
 **Test.** `PeerClocksTest.rightClusterClockIsNotBehindWhileMostHostsAreGone`, `confirmedClusterClockIsNotBehindACommitOfAFastClock`.
 
 **Cost.** A part of N801 is open again. It needs several slow clocks and a stop longer than the retention, whereas these needed one ordinary fault and broke the promise of freshness.
+
+**Retest** (independent model tester, clocks). N960, N961, N800 and N801 pass on real processes. With commits 400 days ahead, a cursor, a pending insertion, an old snapshot and a restore stayed exact, and no row expired early. It found N1001 to N1003, and no weakened assertion.

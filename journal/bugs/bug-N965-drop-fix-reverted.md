@@ -12,3 +12,5 @@
 N965 also shows without it, and is a form of [N695](bug-N695-last-name-reads-dropped-rows.md), which stays open. N966 and N967 have no test.
 
 **Fix left to try.** Resolve each drop of an earlier version once, at the upgrade, into a stored record by table id, instead of inferring it from names at each statement. That is a new stored format.
+
+**Retest** (independent model tester, clocks). The scripts of N966 and N967 pass, and the logic equals that of 6c826c46.

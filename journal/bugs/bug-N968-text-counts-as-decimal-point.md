@@ -11,3 +11,5 @@
 **Test.** `CellFormatTest.refusesAnAmbiguousNumberInAPartWithDecimalCommas`.
 
 **Limit.** A real `3.5` in the column of `1.250` still decides for the point there, whatever other columns have. The manual now says so.
+
+**Retest** (independent model tester, clocks). The reproduction passes.

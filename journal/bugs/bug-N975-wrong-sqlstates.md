@@ -7,3 +7,5 @@
 - **Test:** `ArgumentErrorTest` and `SessionStatementTest.refusesToReadACursorDuringASuspendedFetch`.
 - **Cost:** None.
 - **Not a bug:** A client with `channel_binding=require` refuses to connect. No page promised channel binding, and security.md now says that it is not supported.
+
+**Retest** (independent model tester, SQL and imports). The codes are as described. `width_bucket(1, 2)`, which is invalid in PostgreSQL (`42883`), now gives `0A000` too.

@@ -315,6 +315,17 @@ class PeerClocksTest {
     }
   }
 
+  /** The second host's clock was an hour fast at the last commit. */
+  @Test
+  @ExpectedFailure(value = "N1001", message = "Refusal with a right clock")
+  void rightClusterClockIsNotBehindACommitOfAFastHostThatIsDown() {
+    try (ClusterClock clock = createClusterClock(createHosts(900_000, NO_ANSWER), 4_500_000)) {
+      clock.updateOffset();
+
+      assertThat(clock.isBehindLastCommit()).as("Refusal with a right clock").isFalse();
+    }
+  }
+
   /** The first two hosts' clocks stood still during the stop. */
   @Test
   @ExpectedFailure(value = "N801", message = "Age of the accepted commit")

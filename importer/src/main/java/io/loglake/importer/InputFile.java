@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +26,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -319,10 +322,15 @@ final class InputFile {
           continue;
         }
         consumer.accept(
-            line.getBytes(isUtf8 ? StandardCharsets.ISO_8859_1 : StandardCharsets.UTF_8),
-            lineNumber);
+            isUtf8 ? line.getBytes(StandardCharsets.ISO_8859_1) : encodeUtf8(line), lineNumber);
       }
     }
+  }
+
+  /** Throws for an unpaired surrogate, which the decoders of UTF-32 and CESU-8 let pass. */
+  static byte[] encodeUtf8(String text) throws CharacterCodingException {
+    ByteBuffer bytes = StandardCharsets.UTF_8.newEncoder().encode(CharBuffer.wrap(text));
+    return Arrays.copyOf(bytes.array(), bytes.limit());
   }
 
   private static BufferedReader createReader(InputStream input, Charset charset) {

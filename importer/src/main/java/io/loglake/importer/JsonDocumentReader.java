@@ -10,7 +10,7 @@ import io.loglake.ingest.json.RecordConverter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.Reader;
-import java.nio.charset.StandardCharsets;
+import java.nio.charset.CharacterCodingException;
 
 /** Streams the records of JSON arrays and of indented objects. */
 final class JsonDocumentReader {
@@ -80,11 +80,11 @@ final class JsonDocumentReader {
     }
 
     /** Returns the characters between two offsets of the input as UTF-8. */
-    byte[] encodeRange(long startOffset, long endOffset) {
-      return text.substring(
+    byte[] encodeRange(long startOffset, long endOffset) throws CharacterCodingException {
+      return InputFile.encodeUtf8(
+          text.substring(
               Math.toIntExact(startOffset - discardedCharCount),
-              Math.toIntExact(endOffset - discardedCharCount))
-          .getBytes(StandardCharsets.UTF_8);
+              Math.toIntExact(endOffset - discardedCharCount)));
     }
 
     @Override

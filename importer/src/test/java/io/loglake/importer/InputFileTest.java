@@ -17,6 +17,7 @@ import io.loglake.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -302,6 +303,27 @@ class InputFileTest {
   @ExpectedFailure(value = "N922", message = "a/b")
   void keepsTheEscapesOfAnIndentedRecord() throws IOException {
     assertThat(readRows("{\n  \"order_id\": 1,\n  \"note\": [\"a\\/b\"]\n}")).contains("a\\/b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"order_id\": 1, \"note\": \"a%sb\"}",
+        "[{\"order_id\": 1, \"note\": \"a%sb\"}]"
+      })
+  void refusesAnUnpairedSurrogateInUtf32(String template) throws IOException {
+    ImportOptions options =
+        new ImportOptions(
+            null, StandardCharsets.UTF_32BE, "", null, null, List.of(), null, null, "");
+    String pair = Character.toString(0x1F600);
+    String text = template.formatted(pair.charAt(0));
+    ByteBuffer bytes = ByteBuffer.allocate(text.length() * Integer.BYTES);
+    text.chars().forEach(bytes::putInt);
+
+    assertThatThrownBy(() -> readRows(bytes.array(), options))
+        .hasMessageContaining("not valid UTF-32BE text");
+    assertThat(readRows(template.formatted(pair).getBytes(StandardCharsets.UTF_32BE), options))
+        .contains("a" + pair + "b");
   }
 
   private InputFile createInput(String text) throws IOException {

@@ -3,6 +3,8 @@ package io.loglake.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,6 +29,13 @@ final class ArgumentErrorTest {
   void reportsTheSqlState(String query, String expectedState) {
     assertThatThrownBy(() -> fixture.queryRows(query))
         .hasFieldOrPropertyWithValue("errorCode.sqlState", expectedState);
+  }
+
+  @Test
+  @ExpectedFailure(value = "N1006", message = "Expecting code to raise a throwable")
+  void refusesALiteralBeyondTheElementTypeOfASmallintArray() {
+    assertThatThrownBy(() -> fixture.queryRows("SELECT array_append(ARRAY[1::smallint], '40000')"))
+        .hasFieldOrPropertyWithValue("errorCode.sqlState", "22003");
   }
 
   @ParameterizedTest

@@ -26,8 +26,9 @@ final class CommitTimeCheck {
     if (needsCommitTime(command, snapshot) && isClockBehind.getAsBoolean()) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,
-          "The catalog's clock is behind its last commit, so retention would delete these rows"
-              + " early; correct the clocks, or start a majority of the hosts");
+          "The catalog's clock is behind its last commit, so retention could delete these rows"
+              + " early. Correct the clocks if they are slow; otherwise a majority of the hosts must"
+              + " confirm them, so start or decommission the nodes that are down");
     }
   }
 
