@@ -7,7 +7,7 @@
 **Cause.** The commit applies its DDL to the latest definitions on the query node. The catalog checks the rows only later, when it receives the command.
 
 **Fix.** If the DDL fails at the commit, `Transaction.buildCommit` first checks the conflicts of the isolation level on the local replica. Those include a read table that is truncated or dropped,
-and at every level a changed definition of a written table. Nothing has been committed at that point. Without a conflict, the DDL error stays.
+and at every level a changed definition of a table that the transaction both alters and writes. Nothing has been committed at that point. Without a conflict, the DDL error stays.
 
 **Test.** `CommitConflictTest`. Its fixture cannot select row ids, so the `DELETE` variant was checked on real processes only.
 
@@ -15,4 +15,4 @@ and at every level a changed definition of a written table. Nothing has been com
 
 **Rejected.** Reporting every DDL error of a commit as `40001`. Clients that race to create a table expect `42P07`.
 
-**Retest** (independent model tester, transactions). In 1,229 random interleavings, nothing was half applied, and 139 DDL errors became `40001`, none needlessly. 842 racing migrations each applied once. Two forms remain: N1020.
+**Retest** (independent model tester, transactions). In 1,229 random interleavings, nothing was half applied, and 139 DDL errors became `40001`, none needlessly. 842 racing migrations each applied once. The fix missed two forms: [N1020](bug-N1020-ddl-error-still-hides-a-conflict.md).

@@ -8,6 +8,7 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableWrite;
+import io.loglake.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Two transactions run the same script, and the DDL of the second fails at its COMMIT. */
+/** The DDL of a transaction becomes invalid because another transaction commits first. */
 final class CommitConflictTest {
   private final AtomicReference<Runnable> preCommitHook = new AtomicReference<>(() -> {});
 
@@ -56,6 +57,73 @@ final class CommitConflictTest {
 
       assertErrorCode(fixture.session, "COMMIT", expectedCode);
       assertThat(getSnapshotId(fixture)).isEqualTo(snapshotId + 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ExpectedFailure(value = "N1020", message = "DUPLICATE_COLUMN")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          READ COMMITTED | INSERT INTO t VALUES (1) | ALTER TABLE t ADD COLUMN d TEXT | COMMIT
+          READ COMMITTED | INSERT INTO t VALUES (1) | ALTER TABLE t RENAME TO n | COMMIT
+          READ COMMITTED | TRUNCATE t | DROP TABLE t | COMMIT
+          REPEATABLE READ | INSERT INTO t VALUES (1) | ALTER TABLE t ADD COLUMN d TEXT | COMMIT
+          SERIALIZABLE | INSERT INTO t VALUES (1) | DROP TABLE t; CREATE TABLE t (a INTEGER) | COMMIT
+          READ COMMITTED | INSERT INTO t VALUES (1) | ALTER TABLE t ADD COLUMN d TEXT | DROP TABLE IF EXISTS absent
+          READ COMMITTED | INSERT INTO t VALUES (1) | ALTER TABLE t ADD COLUMN d TEXT | INSERT INTO u VALUES (1)
+          REPEATABLE READ | TABLE t; TRUNCATE t | TRUNCATE t | DROP TABLE IF EXISTS absent
+          SERIALIZABLE | TABLE t; INSERT INTO t VALUES (1) | TRUNCATE t | CREATE TABLE IF NOT EXISTS t (a INTEGER)
+          """)
+  void reportsAConflictAfterDuplicateDdlOnAnotherTable(
+      String isolationLevel, String script, String concurrentScript, String failingStatement) {
+    assertErrorAfterDuplicateDdl(
+        isolationLevel,
+        script,
+        concurrentScript,
+        failingStatement,
+        ErrorCode.SERIALIZATION_FAILURE);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          READ COMMITTED | INSERT INTO t VALUES (1) | TRUNCATE t | COMMIT
+          READ COMMITTED | INSERT INTO t VALUES (1) | TRUNCATE t | DROP TABLE IF EXISTS absent
+          READ COMMITTED | INSERT INTO t VALUES (1) | TRUNCATE t | INSERT INTO t VALUES (2)
+          READ COMMITTED | CREATE TABLE n AS SELECT 1 AS a; INSERT INTO n VALUES (2) | TRUNCATE t | COMMIT
+          READ COMMITTED | ALTER TABLE t RENAME TO n; INSERT INTO n VALUES (1) | TRUNCATE t | COMMIT
+          READ COMMITTED | ALTER TABLE t ADD COLUMN d TEXT; INSERT INTO t VALUES (1, 'x') | TRUNCATE t | COMMIT
+          READ COMMITTED | DROP TABLE t; CREATE TABLE t (d TEXT); INSERT INTO t VALUES ('x') | TRUNCATE t | COMMIT
+          READ COMMITTED | SAVEPOINT s; INSERT INTO t VALUES (1); ROLLBACK TO s | DROP TABLE t | COMMIT
+          REPEATABLE READ | TABLE t; INSERT INTO t VALUES (1) | TRUNCATE t | DROP TABLE IF EXISTS absent
+          """)
+  void keepsTheDdlErrorWithoutAConflict(
+      String isolationLevel, String script, String concurrentScript, String failingStatement) {
+    assertErrorAfterDuplicateDdl(
+        isolationLevel, script, concurrentScript, failingStatement, ErrorCode.DUPLICATE_COLUMN);
+  }
+
+  /** Both transactions add the same column to table {@code u}, before or after {@code script}. */
+  private void assertErrorAfterDuplicateDdl(
+      String isolationLevel,
+      String script,
+      String concurrentScript,
+      String failingStatement,
+      ErrorCode expectedCode) {
+    String duplicateDdl = "ALTER TABLE u ADD COLUMN b TEXT";
+    for (String body : List.of(script + ";" + duplicateDdl, duplicateDdl + ";" + script)) {
+      SqlFixture fixture = createFixture();
+      executeScript(fixture.session, "BEGIN ISOLATION LEVEL " + isolationLevel + ";" + body);
+      executeScript(
+          fixture.service.openSession("admin", Map.of()), concurrentScript + ";" + duplicateDdl);
+      long snapshotId = getSnapshotId(fixture);
+
+      assertErrorCode(fixture.session, failingStatement, expectedCode);
+      assertThat(getSnapshotId(fixture)).isEqualTo(snapshotId);
     }
   }
 

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.TestTables;
+import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.type.DataType;
+import io.loglake.testing.ExpectedFailure;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class ArrivalDelaysTest {
@@ -63,6 +66,27 @@ class ArrivalDelaysTest {
   }
 
   @Test
+  @ExpectedFailure(value = "N1003", message = "retention delay of the idle table")
+  void agesCommitOfFastClockInAnIdleTable() {
+    var stateMachine = new CatalogStateMachine(new ManifestStore(MemoryObjectStore::new, 0));
+    LocalCatalog fastCatalog = createCatalog(stateMachine, 400);
+    fastCatalog.submitCommand(new Command.Initialize(ObjectPaths.createRandomId(new Random(1))));
+    long idleTableId = createTableWithRow(fastCatalog, "idle");
+
+    // The wall clock is corrected by 400 days, and 8 days of catalog time pass.
+    stateMachine.applyEntry(
+        new CatalogStateMachine.Entry(8 * DAY_MILLIS, 408 * DAY_MILLIS, List.of()));
+    LocalCatalog catalog = createCatalog(stateMachine, 8);
+    createTableWithRow(catalog, "active");
+
+    assertThat(
+            TestTables.readTable(catalog, idleTableId)
+                .computeArrivalDelayMillis(8 * DAY_MILLIS, 7 * DAY_MILLIS))
+        .as("retention delay of the idle table")
+        .isZero();
+  }
+
+  @Test
   void expiresNothingEarlyIfCommitTimesComeFromAFastPeer() {
     for (int commitDay : List.of(100, 101, 130, 10_000)) {
       for (int arrivalDay : List.of(70, 100)) {
@@ -87,6 +111,24 @@ class ArrivalDelaysTest {
             recordCommit(restored, 100, 50, 100)
                 .computeDelayMillis(100 * DAY_MILLIS, 7 * DAY_MILLIS))
         .isEqualTo(23 * DAY_MILLIS);
+  }
+
+  private static LocalCatalog createCatalog(CatalogStateMachine stateMachine, long wallDay) {
+    return new LocalCatalog(
+        "local",
+        stateMachine,
+        Clock.fixed(Instant.ofEpochMilli(wallDay * DAY_MILLIS), ZoneOffset.UTC));
+  }
+
+  /** Returns the id of a new table without a time column, whose row arrived on day 0. */
+  private static long createTableWithRow(Catalog catalog, String name) {
+    long tableId =
+        catalog
+            .createTable(
+                name, List.of(new Catalog.ColumnDefinition("id", DataType.BIGINT, true)), Map.of())
+            .tableId();
+    TestTables.appendRows(catalog, tableId, 0, 1);
+    return tableId;
   }
 
   private static ArrivalDelays recordCommit(
