@@ -1,4 +1,4 @@
-# N1020: a DDL error still hid a serialization conflict (open)
+# N1020: a DDL error still hid a serialization conflict
 
 **Found by** an independent model tester of the fix of [N901](bug-N901-ddl-error-hides-a-conflict.md).
 
@@ -9,4 +9,11 @@
 
 **Cause.** The fix of N901 compared only the tables that the transaction had altered, and ran only at the commit. Statements also apply the pending DDL to the latest definitions.
 
-**Test.** `CommitConflictTest.reportsAConflictAfterDuplicateDdlOnAnotherTable` is expected to fail.
+**Fix.** `Transaction` records a table's committed definition at the first write too. If the pending DDL is invalid at a later DDL statement or write, `Transaction.previewDefinitions`
+runs the commit's conflict checks. Only the error changes: no statement that failed now succeeds, and without a conflict the DDL error stays.
+
+**Test.** `CommitConflictTest.reportsAConflictAfterDuplicateDdlOnAnotherTable` failed in all 9 cases before the fix. `keepsTheDdlErrorWithoutAConflict` is the control.
+
+**Cost.** A savepoint rollback keeps the recorded definition. If the table then changes and is written again, an unrelated DDL error is reported as `40001` once; the retry reports the DDL error.
+
+**Rejected.** Letting the skipped statement succeed and leaving the error to `COMMIT`, which would change more than an error code.

@@ -352,7 +352,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
 
   /** Returns the definitions that the statement's target is bound against. */
   DefinitionBatch previewDefinitions() {
-    return transaction.getChanges().previewDefinitions(getDefinitionSnapshot());
+    return transaction.previewDefinitions(getDefinitionSnapshot());
   }
 
   /** Throws if a write to {@code tableName} is already known to conflict with another's DDL. */

@@ -45,8 +45,8 @@ final class Transaction {
   /** Above READ COMMITTED, the oldest snapshot in which a DELETE selected rows of each table. */
   private final Map<Long, Long> deletionSnapshotIdsByTableId = new HashMap<>();
 
-  /** The committed definition of each table at the transaction's first ALTER or DROP of it. */
-  private final Map<Long, TableDefinition> alteredTablesById = new HashMap<>();
+  /** The committed definition of each table at the transaction's first ALTER, DROP or write. */
+  private final Map<Long, TableDefinition> changedTablesById = new HashMap<>();
 
   private final Set<Long> tableIdsReadBeforeTruncation = new HashSet<>();
   private ReadSet reads = new ReadSet();
@@ -276,7 +276,7 @@ final class Transaction {
       firstSnapshot = null;
       reads = new ReadSet();
       deletionSnapshotIdsByTableId.clear();
-      alteredTablesById.clear();
+      changedTablesById.clear();
       tableIdsReadBeforeTruncation.clear();
       addEntryBytes(-entryBytes);
       parameters.endTransaction(!isCommitted);
@@ -308,14 +308,20 @@ final class Transaction {
     }
     if (firstSnapshot != null
         && !service.getDefinitions().isApplicable(changes.previewDefinitions(snapshot), definition)
-        && service.getDefinitions().isApplicable(changes.previewDefinitions(latest), definition)) {
+        && service.getDefinitions().isApplicable(previewDefinitions(latest), definition)) {
       throw new LogLakeException(
           ErrorCode.SERIALIZATION_FAILURE,
           "%s depends on another session's change after the transaction's snapshot; retry the transaction"
               .formatted(DefinitionExecutor.getCommandTag(definition)));
     }
     int entryCount = changes.getEntryCount();
-    changes.addDefinition(snapshot, definition);
+    try {
+      changes.addDefinition(snapshot, definition);
+    } catch (LogLakeException failure) {
+      // Throws if an earlier statement, rather than definition, is invalid in snapshot.
+      previewDefinitions(snapshot);
+      throw failure;
+    }
     if (changes.getEntryCount() == entryCount) {
       switch (definition) {
         case Command.CreateTable create -> recordSkippedTarget(snapshot, create.name());
@@ -327,12 +333,29 @@ final class Transaction {
     }
   }
 
+  /**
+   * Returns the definitions of {@code snapshot} after the pending DDL. If that DDL is invalid
+   * there, throws the error that a commit would report.
+   */
+  DefinitionBatch previewDefinitions(CatalogSnapshot snapshot) {
+    try {
+      return changes.previewDefinitions(snapshot);
+    } catch (LogLakeException failure) {
+      buildCommit(
+          snapshot.createValidationBatch(),
+          _ -> {
+            throw failure;
+          });
+      throw failure;
+    }
+  }
+
   private void recordAlteration(CatalogSnapshot snapshot, String tableName) {
     reads.checkSameTable(snapshot, tableName);
     snapshot
         .findTable(tableName)
         .map(TableSnapshot::getDefinition)
-        .ifPresent(table -> alteredTablesById.putIfAbsent(table.tableId(), table));
+        .ifPresent(table -> changedTablesById.putIfAbsent(table.tableId(), table));
   }
 
   /** A statement that IF EXISTS or IF NOT EXISTS skips has read the definition of its target. */
@@ -362,7 +385,7 @@ final class Transaction {
   /** Adds the writes that {@code statement} returns, and commits them outside a transaction. */
   void executeModification(UserAccount user, Supplier<List<TableWrite>> statement) {
     if (isInBatch || isInBlock) {
-      changes.addWrites(user, statement);
+      changes.addWrites(user, () -> recordWrittenTables(statement.get()));
       return;
     }
     beginBatch();
@@ -374,6 +397,14 @@ final class Transaction {
         recordFailure();
       }
     }
+  }
+
+  private List<TableWrite> recordWrittenTables(List<TableWrite> writes) {
+    writes.stream()
+        .map(TableWrite::table)
+        .filter(table -> !changes.createsTable(table.tableId()))
+        .forEach(table -> changedTablesById.putIfAbsent(table.tableId(), table));
+    return writes;
   }
 
   /** See {@link TransactionChanges#findPendingWrite}. */
@@ -501,7 +532,7 @@ final class Transaction {
     List<Long> existingTableIds = listReadTableIds(batch);
     Map<TableDefinition, Optional<TableDefinition>> latestWrittenTables =
         Maps.toMap(
-            Maps.filterKeys(alteredTablesById, changes::writesTable).values(),
+            Maps.filterKeys(changedTablesById, changes::writesTable).values(),
             table -> batch.findTable(table.name()));
     try {
       builder.accept(batch);

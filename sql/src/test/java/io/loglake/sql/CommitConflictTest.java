@@ -8,7 +8,6 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableWrite;
-import io.loglake.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -61,7 +60,6 @@ final class CommitConflictTest {
   }
 
   @ParameterizedTest
-  @ExpectedFailure(value = "N1020", message = "DUPLICATE_COLUMN")
   @CsvSource(
       delimiter = '|',
       textBlock =
