@@ -34,6 +34,10 @@ public final class TableCodecs {
   /** A fixed choice of one codec per column. */
   public final class Generation {
     private final Map<Integer, ColumnCodec> codecByFieldId;
+
+    /** Stands for this generation in index keys, which outlive it and must not retain codecs. */
+    private final Object identity = new Object();
+
     private int referenceCount = 1;
 
     private Generation(Map<Integer, ColumnCodec> inheritedCodecs) {
@@ -56,11 +60,11 @@ public final class TableCodecs {
 
     /** An index may hold codes of any column, so each generation has its own. */
     public BlockKey qualifyKey(BlockKey key) {
-      return key instanceof BlockKey.Index index ? new GenerationIndex(this, index) : key;
+      return key instanceof BlockKey.Index index ? new GenerationIndex(identity, index) : key;
     }
   }
 
-  private record GenerationIndex(Generation generation, BlockKey.Index index)
+  private record GenerationIndex(Object generationIdentity, BlockKey.Index index)
       implements BlockKey.Index {
     @Override
     public long estimateHeapBytes() {
@@ -135,7 +139,7 @@ public final class TableCodecs {
   /** Returns whether no scan that starts from now on can read the block of {@code key}. */
   public boolean isObsolete(BlockKey key) {
     return key instanceof GenerationIndex index
-        ? !index.generation.equals(current)
+        ? !index.generationIdentity.equals(current.identity)
         : key instanceof ColumnCodec codec
             && !codec.equals(current.codecByFieldId.get(codec.getFieldId()));
   }
