@@ -66,9 +66,12 @@ final class ReplicaVote {
       RecordBatch header = batch.header();
       BitSet records =
           getRecords(Objects.requireNonNull(recordsByNodeId.get(nodeId)), header.baseOffset());
-      // With enough voters, the later batches can get a majority at their own position.
+      // A voter whose response ends before a later batch can vote on it at its own position.
       boolean needsMajority =
-          !isAbandoned || (!decided.isEmpty() && voterCount >= MIN_REPLICA_COUNT);
+          !isAbandoned
+              || (!decided.isEmpty()
+                  && voterCount >= MIN_REPLICA_COUNT
+                  && countVotes(header.baseOffset(), _ -> true) < voterCount);
       if (!acceptsRemovals(header, records, startOffset, voterCount, needsMajority)) {
         break;
       }

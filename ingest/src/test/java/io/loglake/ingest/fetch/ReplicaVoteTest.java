@@ -53,6 +53,7 @@ class ReplicaVoteTest {
     "three of four omit a batch, 4, 10:5 20:5 | 20:5 | 20:5, 20",
     "three of four reject a version, 4, 0:2 | 0:5 | 0:5, ''",
     "a tie rejects no version, 4, 0:2 | 0:2 | 0:5 | 0:5, 0",
+    "a tie does not end the response, 5, 0:5 20:5 | 0:5 20:5 | 0:5 5:5 20:5 | 0:5 5:5 20:5, 0 20",
     "a later batch needs a majority, 4, 0:5 10:5 20:5 | 0:5 20:5 | 0:5, 0"
   })
   void appliesTheRecordedVotesAfterAbandonment(
