@@ -13,3 +13,5 @@
 **Cost.** A commit into 1,500 columns reserves 12 MiB. Of the 400 simultaneous inserts on a node of 4 GiB, about nine in ten get `53000` and must be retried.
 
 **Retest** (independent model tester, memory). Inserts into 400 to 1,590 columns from up to 100 connections ended no node. Of eight large concurrent ones, four got `53000`, against one at 53112ab3 (one run each).
+
+**Retest** (independent model tester, memory). CH6, CH11 and CH12 ran twice at ten times their sizes on nodes of 4 GiB. No node exited, and counts were exact. Threads fell from 955 to 84 and the live heap to 51 MiB within three minutes.

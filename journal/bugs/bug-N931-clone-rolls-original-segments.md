@@ -9,3 +9,5 @@
 - **Other requests to an external Kafka:** Only `TopicTrimmer` deletes records, and it asks `TrimOwnership`. Nothing deletes a topic or commits a group's offsets.
   A clone still creates a table's missing topic, and adds partitions at `ALTER TABLE ... SET (kafka_partitions)`. Neither removes a record, and both also apply to topics that a user manages.
   A refusal would block them in a recovery onto new addresses, so they stay, and the manual names them.
+
+**Retest** (independent model tester, clones and estimates). Topics were unchanged after restores onto new addresses and with `--clone`. Rows were erased within 27 s after a restore in place or `adopt-topics`, also with the bundled Kafka.

@@ -6,3 +6,5 @@
 - **Fix:** The composite estimator, which reads only the registers. The serialized state is unchanged.
 - **Test:** `SketchStatesTest` compares shuffled, duplicated and randomly merged inputs of 1 to 100,000 values, and bounds the error.
 - **Cost:** An unmerged sketch now has the documented standard error of 1.6%; in theory it had 1.3%. `approx_percentile` still varies between runs, as the manual says.
+
+**Retest** (independent model tester, clones and estimates). 20 queries agreed across table layouts and four scan settings; on 6c826c46, 17 differed. The error was 1.1 to 1.9% RMS up to a million values. It found N1025.

@@ -6,3 +6,5 @@
 - **Fix:** The file sets of all tables get half of the manifest's limit, measured as JSON. A set is listed whole or omitted, and a start deletes the files of omitted ones. The format is unchanged.
 - **Test:** `CacheHeapTest.restoresPartOfADiskTierWhoseBlockListExceedsTheManifestBudget`.
 - **Cost:** Each set is encoded once more every 30 s. Sets beyond the budget, about 400,000 blocks for each GiB of heap, are fetched again after a restart; they are chosen in no particular order.
+
+**Retest** (independent model tester, memory). Of 602,208 block files, the manifest listed 451,656 within its budget, and exactly those remained. All 196 answers after four restarts were right. Deleting the omitted files delayed the start by 20 to 30 s.

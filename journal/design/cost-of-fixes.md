@@ -44,3 +44,29 @@ otherwise idle 32-core AMD EPYC virtual machine. All sampled answers equaled the
 | Seconds that the cores waited for the host | 644; 187; 0 | 808; 5; 2 |
 
 The ranges overlap only because the host was contended in the first three runs. The three quiet runs suggest that the fixes cost about 12% of the scans, which rests on one run of 53112ab3.
+
+## The peak, 53112ab3 against ff7855c1
+
+The same command, three alternating runs on a 32-core AMD EPYC virtual machine. All sampled answers equaled the oracle.
+
+| | 53112ab3 | ff7855c1 |
+|---|---|---|
+| Scans a second | 595; 944; 1,054 | 991; 964; 892 |
+| Funnel p99, ms | 1,140; 500; 479 | 445; 474; 528 |
+| Lookup p99, ms | 205; 55; 50 | 49; 56; 65 |
+| Core-milliseconds of query nodes a scan | 39; 27; 25 | 27; 28; 28 |
+| Worst freshness, s | 10.6; 10.7; 10.5 | 10.3; 10.5; 10.7 |
+| Seconds that the cores waited for the host | 2,208; 289; 222 | 82; 194; 135 |
+
+Without the first, contended run of 53112ab3, the fixes cost about 5% of the scans. That is less than the spread of either commit's runs.
+
+## Ingest, 53112ab3 against 6c826c46
+
+The ingest command above, three alternating runs.
+
+| Thousand records a core-second | 53112ab3 | 6c826c46 |
+|---|---|---|
+| With compaction | 219; 226; 224 | 185; 225; 231 |
+| The same with Kafka, blob and catalog nodes | 147; 167; 161 | 120; 157; 164 |
+
+The first run of 6c826c46 rewrote each row twice.

@@ -23,7 +23,7 @@ These were seen once or only read. None has a test.
 | Kafka | A history of 431,480 records and 26 faults at ee982789 stored one record of a librdkafka producer twice. It was in flight for 12.6 s during a power loss and a clock step, beside an out-of-order sequence error, which fits WA19. The record has no offsets to prove that. |
 | Kafka | With over 4,000 deletions in a node's metadata log, `publishDeletions` can evict newer ones. On a full disk with earlier damage, `deleteTrimmedSegments` keeps the size lists, so the next start may report trimmed segments as lost. |
 | Compaction | `SpareCapacity` counts draining nodes as usable: beside a full node of their zone, a daily merge was admitted and failed. A nearly full node that is down is not excluded, so repair could fill it later. Level-1 files of a few very wide rows stayed at level 1. |
-| Restore | Under heavy load, tables gave `58030` for 50 to 90 s after a restore. A rolled-back catalog lists decommissioned blob nodes, and a plain restore was then refused. |
+| Restore | One `DELETE` 0.2 s after `restore --clone` got `40001` ("may have been collected as an orphan"). Under heavy load, tables gave `58030` for 50 to 90 s after a restore. A rolled-back catalog lists decommissioned blob nodes, and a plain restore was then refused. |
 | Catalog | With a relay isolated and the leader killed, under heavy load, one statement failed after 24 s instead of 20. |
 | SQL | Below `LIMIT 0`, subqueries in the arguments of `generate_series` or of an inner `LIMIT` still raise errors. With 60 concurrent readers, `system.queries` omits healthy nodes that miss its 3 s. |
 | Query | Above 32 MiB, `StreamedColumn.releasePages` resets a window to 128 rows, which may slow scans of many files. On an overloaded S3 server, scans took up to 240 s. |
