@@ -18,4 +18,4 @@
 2. `PositionResolver` examines the replicas again, and continues after the gap only if none has the records. It must tell a gap from a raised base offset, which the checksum omits.
 3. For a replica that never returns, `RESUME INGEST PARTITION ... OFFSET` accepts a stalled partition if the offset is the end of its gap.
 
-**Retest** (independent model tester, transactions). The remedy gave the right rows in five cases without transactions, and the changed assertions are right. With transactions it found N1021.
+**Retest** (independent model tester, transactions). The remedy gave the right rows in five cases without transactions, and the changed assertions are right. With transactions it found [N1021](bug-N1021-marker-in-a-lost-segment.md).

@@ -62,7 +62,7 @@ final class BrokerConnections implements AutoCloseable {
         new HashMap<>(
             Map.of(
                 "client.id",
-                "loglake-writer",
+                GapNotice.CLIENT_ID,
                 "key.deserializer",
                 ByteArrayDeserializer.class,
                 "value.deserializer",
