@@ -128,10 +128,7 @@ public final class BatchFetcher implements AutoCloseable {
     this.isCommittedLookup = isCommittedLookup;
   }
 
-  /**
-   * For brokers that derive the aborted transactions of a response from the markers. A response
-   * with a {@link GapNotice} is still checked.
-   */
+  /** For brokers that derive the aborted transactions of a response from the markers. */
   public void disableMarkerChecks() {
     checksMarkers = false;
   }
@@ -405,17 +402,18 @@ public final class BatchFetcher implements AutoCloseable {
         && !cursor.confirmTopic(node, HeaderProbe.listHeaders(records))) {
       return;
     }
-    List<FetchResponseData.AbortedTransaction> abortedTransactions =
-        Objects.requireNonNullElse(data.abortedTransactions(), List.of());
     ValidatedBatches validated =
         ValidatedBatches.splitRecords(
-            records, abortedTransactions, cursor.offset, cursor.isAtBatchStart, allowsGaps);
+            records,
+            Objects.requireNonNullElse(data.abortedTransactions(), List.of()),
+            cursor.offset,
+            cursor.isAtBatchStart,
+            allowsGaps);
     boolean requiresVote = allowsGaps && checksMarkers;
     if (requiresVote) {
       cursor.vote.recordResponse(node.id(), validated.batches());
     }
-    if (checksMarkers
-        || (!allowsGaps && !isLookupMode && GapNotice.containsEntry(abortedTransactions))) {
+    if (checksMarkers) {
       validated = markers.confirmByMarkers(cursor, node, validated);
       if (cursor.pendingProbe != null) {
         return;

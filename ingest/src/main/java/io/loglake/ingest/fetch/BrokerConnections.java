@@ -62,7 +62,7 @@ final class BrokerConnections implements AutoCloseable {
         new HashMap<>(
             Map.of(
                 "client.id",
-                GapNotice.CLIENT_ID,
+                "loglake-writer",
                 "key.deserializer",
                 ByteArrayDeserializer.class,
                 "value.deserializer",

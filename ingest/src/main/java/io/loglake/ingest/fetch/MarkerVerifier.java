@@ -13,10 +13,6 @@ import org.apache.kafka.common.requests.FetchResponse;
 
 /** Withholds each transactional batch until its marker has confirmed its visibility. */
 final class MarkerVerifier {
-  /** The whole error must fit the 500 characters of a partition's status. */
-  private static final String MARKER_GAP_REMEDY =
-      ". They may include the marker of the transaction at offset %d. If no Kafka node can restore them, accept the loss with ALTER TABLE ... SET (kafka_allow_compacted = 'true') until next_offset has passed the gap. That skips every gap in every partition and applies each producer's next marker, which can save aborted records or omit committed ones";
-
   private final FailureHandler failures;
   private final boolean allowsGaps;
   private final Consumer<FetchResult> resultConsumer;
@@ -90,11 +86,7 @@ final class MarkerVerifier {
         // Kafka may have truncated the indexed range, whose end is then within a new batch.
         markers.clearMarkers();
       }
-      failures.switchReplica(
-          cursor,
-          node,
-          cause.replace(
-              ValidatedBatches.GAP_REMEDY, MARKER_GAP_REMEDY.formatted(search.recordOffset())));
+      failures.switchReplica(cursor, node, cause);
     } else if (data.highWatermark() > search.offset() && data.errorCode() == Errors.NONE.code()) {
       failures.handleEmptyResponse(cursor, node, records.sizeInBytes() > 0);
       // Another fetch at the position would consume the read quota for which the search waits.

@@ -1,11 +1,9 @@
 package io.loglake.kafka.patch;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.loglake.ingest.fetch.GapNotice;
 import io.loglake.kafka.log.BatchHeaderRepair;
 import io.loglake.kafka.log.LogWitness;
 import io.loglake.kafka.log.MarkerScan;
-import io.loglake.kafka.log.SegmentGaps;
 import io.loglake.kafka.log.TransactionIndexRepair;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,7 +12,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +74,6 @@ public final class ValidatingReplicaManager extends ReplicaManager {
 
   private final RetriedBatches retriedBatches = new RetriedBatches();
   private final UnknownProducers unknownProducers = new UnknownProducers();
-  private final SegmentGaps segmentGaps = new SegmentGaps();
   private final MarkerRetainingBroker broker;
   private final LogWitness witness;
   private final RaftPeerFilter peerFilter;
@@ -350,7 +346,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
       if (start.messageOffset > request.fetchOffset) {
         // After a gap from log compaction, the follower's next fetch gives its position.
         return isIntact
-            ? applyMarkers(parameters, partition, result)
+            ? applyMarkers(partition, result)
             : new LogReadResult(Errors.CORRUPT_MESSAGE);
       }
       if (parameters.isFromFollower()
@@ -370,7 +366,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
               parameters.replicaEpoch);
         }
       }
-      return applyMarkers(parameters, partition, result);
+      return applyMarkers(partition, result);
     } catch (ApiException exception) {
       return new LogReadResult(Errors.forException(exception));
     } catch (IOException | RuntimeException exception) {
@@ -380,23 +376,13 @@ public final class ValidatingReplicaManager extends ReplicaManager {
     }
   }
 
-  private LogReadResult applyMarkers(
-      FetchParams parameters, Partition partition, LogReadResult result) {
+  private static LogReadResult applyMarkers(Partition partition, LogReadResult result) {
     FetchDataInfo fetch = result.info();
     if (fetch.abortedTransactions.isEmpty() || fetch.records.sizeInBytes() == 0) {
       return result;
     }
-    UnifiedLog log = partition.localLogOrException();
-    var abortedTransactions = MarkerScan.findAbortedTransactions(log, fetch);
-    if (parameters
-            .clientMetadata
-            .filter(client -> GapNotice.CLIENT_ID.equals(client.clientId()))
-            .isPresent()
-        && segmentGaps.mayHaveGapAfter(log, fetch.fetchOffsetMetadata.segmentBaseOffset)) {
-      var entries = new ArrayList<>(abortedTransactions.orElseGet(fetch.abortedTransactions::get));
-      entries.add(GapNotice.createEntry());
-      abortedTransactions = Optional.of(entries);
-    }
+    var abortedTransactions =
+        MarkerScan.findAbortedTransactions(partition.localLogOrException(), fetch);
     return abortedTransactions.isEmpty()
         ? result
         : new LogReadResult(
