@@ -9,3 +9,5 @@
 - **Tests:** `ColumnHeapTest`, `StoredColumnUsageTest`. On real processes, the finder's script completes all three passes with right rows. With every table dropped about every 4 s in a patched build, 5,174 concurrent answers equaled DuckDB's.
 - **Cost:** Each GiB of heap keeps about 90,000 columns of one segment, or 350,000 column blocks. A single table beyond that is loaded again and again, and a scan that outlives its generation loads its columns one at a time. Omitted tables start cold.
 - **Limit:** The bound is checked once a second, and does not count the short-lived segments of lookups.
+
+**Retest** (independent model tester, cache limits). At least 553 concurrent answers equaled DuckDB's while tables were dropped, as did about 6,000 on wide tables. It found N1035 and N1036. Restarts and the bound of `query/columns_in_use` were only read.

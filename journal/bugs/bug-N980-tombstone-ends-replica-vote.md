@@ -22,3 +22,5 @@ The rejected records of a table can still lack a tombstone, or have an aborted o
 
 **Test.** `ReplicaVoteTest.appliesTheRecordedVotesAfterAbandonment`, and `StaleReplicaTest.readsEachCurrentRecordDespiteTombstonesAndEmptiedBatches`.
 The layout is rare in that model: 4,000 consecutive seeds did not show it. Of 600,000 seeds, 604 have no version with all records of the majority. Of those, 13 failed before the fix, 16 with the vote on record counts, and none fails now.
+
+**Retest** (independent model tester, replica vote). On five real brokers, random healthy topics and topics with one stale replica were exact under faults, where 6c826c46 lost up to 6 records and stored up to 270 aborted ones. It found N1030.

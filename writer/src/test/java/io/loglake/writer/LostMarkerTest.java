@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -97,11 +98,11 @@ class LostMarkerTest {
         "a stall at the transaction of " + tableName + ", or a position after it",
         () -> {
           PartitionStatus status = getStatus(tableName);
-          return status.nextOffset() > 2
+          return (status.nextOffset() instanceof Long offset && offset > 2)
               || String.valueOf(status.error()).contains("transaction at offset 2");
         });
 
-    assertThat(getStatus(tableName).nextOffset())
+    assertThat(Objects.requireNonNullElse(getStatus(tableName).nextOffset(), 0L))
         .as("Position beside the undecided transaction")
         .isLessThanOrEqualTo(2);
   }
