@@ -123,6 +123,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Design of the history benchmark and the analysis class](design/history-benchmark.md)
 - [History check with crashes of all Kafka nodes](design/history-check-kafka-crashes.md)
 - [History check with long faults](design/history-check-long-faults.md)
+- [History check of b1804497, with the promises that it covers](design/history-check-b1804497.md)
 - [What secondary indexes cost ingest](design/ingest-cost-of-indexes.md)
 - [Modules, packages and the time of the tests](design/modules-and-test-time.md)
 - [Open leads](design/open-leads.md)

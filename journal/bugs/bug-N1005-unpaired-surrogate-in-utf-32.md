@@ -11,3 +11,5 @@
 **Test.** `InputFileTest.refusesAnUnpairedSurrogateInUtf32`.
 
 **Cost.** Before N922's fix, an array rejected only that record.
+
+**Retest** (independent model tester, imports). The reproduction is refused, and 14 ordinary files in six encodings import unchanged.

@@ -17,3 +17,5 @@ runs the commit's conflict checks. Only the error changes: no statement that fai
 **Cost.** A savepoint rollback keeps the recorded definition. If the table then changes and is written again, an unrelated DDL error is reported as `40001` once; the retry reports the DDL error.
 
 **Rejected.** Letting the skipped statement succeed and leaving the error to `COMMIT`, which would change more than an error code.
+
+**Retest** (independent model tester, heap and transactions). In 515 random interleavings and 251 with savepoints, no write was lost or half applied. The only differences from 6c826c46 were DDL errors that became `40001` beside a real conflict.

@@ -11,3 +11,6 @@
 **Test.** `ReplicaVoteTest.appliesTheRecordedVotesAfterAbandonment`, the case "a tie does not end the response".
 
 **Cost.** After a vote is abandoned, an unreadable replica is not asked again for the rest of that response.
+
+**Retest** (independent model tester, replica vote). The reproduction takes 2 to 3 s, and ten variants with four or five replicas completed. With one stale replica of five, a random run was exact.
+With two stale and a third unreachable, 4 of 150 partitions lost 7 rows and had 2 wrong ones. That is N410 and N683; whether this fix makes it more frequent was not compared.

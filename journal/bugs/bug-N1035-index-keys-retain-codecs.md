@@ -11,3 +11,5 @@
 **Test.** `TableCodecsTest.freesAReplacedCodecWhileAnIndexKeyOfItsGenerationExists`.
 
 **Cost.** None.
+
+**Retest** (independent model tester, heap and transactions). In 14 passes, the live heap stayed between 364 and 447 MiB, with right answers. N970's reproduction passes too.

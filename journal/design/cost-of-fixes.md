@@ -70,3 +70,17 @@ The ingest command above, three alternating runs.
 | The same with Kafka, blob and catalog nodes | 147; 167; 161 | 120; 157; 164 |
 
 The first run of 6c826c46 rewrote each row twice.
+
+## Ingest, 53112ab3 against b1804497
+
+The same command, three alternating runs on a quiet host.
+
+| Thousand records | 53112ab3 | b1804497 |
+|---|---|---|
+| A second | 755; 1,025; 1,043 | 946; 843; 1,172 |
+| A core-second, to commit | 301; 474; 388 | 329; 425; 447 |
+| A core-second, with compaction | 118; 190; 164 | 193; 192; 147 |
+| The same with Kafka, blob and catalog nodes | 77; 136; 115 | 136; 138; 104 |
+| Rewrites of a row (a count) | 2.9; 2; 2 | 1; 2; 2.9 |
+
+The ranges overlap, and the number of rewrites explains much of their width. These runs show no cost, and could hide one of about a fifth.

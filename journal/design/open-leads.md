@@ -30,10 +30,10 @@ These were seen once or only read. None has a test.
 | Clients | pyiceberg's `i != 4` returns NULL rows of an added column, unlike Spark and SQL. Duplicate keys count toward a record's 40 MiB of `PATH` copies. |
 | Ingest | Healthy compacted topics briefly report `stalled` with "The transaction index is corrupt". An in-sync third replica whose reads hang could cost each vote three timeouts of 10 s. `RESUME INGEST` failed with `58030` beside other DDL. |
 | Local cluster | A paused node escapes the version check. After the TLS files move, a partial `cluster start --set` fails on the old paths. |
-| Cache | The heap limit of cached columns (N970) is checked once a second, and omits the segments of lookups and each segment's four structure entries. A drop also removes the table's disk blocks, so its rows then need their replicas, and the node may report itself warm. |
+| Cache | The heap limit of cached columns (N970) is checked once a second, and omits the segments of lookups and each segment's four structure entries. A drop also removes the table's disk blocks, so its rows then need their replicas, and the node may report itself warm. `RepeatableScan.estimatePlanBytes` omits scan columns and aggregate calls. |
 | Restore | An emptied catalog was used with a blank blob disk, and the original disk returned under the same node id. `catalog restore`, without step 1 of its procedure, then failed with "No admitted blob disk stored the object". |
 | Retention | Rows that a table without `retention` accepts from a slow clock can have the last commit's time, which matters if it gets a short `retention` later. While a slow clock makes checkpoints wait, `system.ingest_partitions` blames the writer. No test covers how `Node` connects `ClusterClock` to `CommitTimeCheck`. |
-| Ingest | Five healthy replicas of a compacted topic might reach N990's stall if several followers copied different compacted ranges. Under a consumer quota of 200 KB/s with re-authentication every 15 s, ingest once stalled for 100 s. A table that is created and dropped in one transaction records no drop. |
+| Ingest | With one of five replicas unreachable, a tie costs one abandoned vote for each segment: 11.3 s for 40, against 1.6 s on 6c826c46. Five healthy replicas of a compacted topic might reach N990's stall if several followers copied different compacted ranges. Under a consumer quota of 200 KB/s with re-authentication every 15 s, ingest once stalled for 100 s. A table that is created and dropped in one transaction records no drop. |
 | Blob | With one of three blob nodes running 5% of the time, beside catalog faults, five writes reported `58030` ("in effect") after 17 to 19 s. Backups may wait for the slow node. |
 | Clients | Polars' `scan_iceberg` ignored the S3 endpoint that LogLake announces, and is unverified. |
 
