@@ -2,6 +2,7 @@
 
 [design/](design) has one entry for each decision: the problem, the options with their numbers, and what failed.
 [bugs/](bugs) has one entry for each bug, named by its id: symptom, cause, fix and test.
+[studies/](studies/README.md) has the measurements and prototypes of release 0.1.4, with [the table of the full-size run](studies/full-size/README.md).
 An entry describes the code of its time; the [manual](../docs/README.md) describes today's.
 
 ## Catalog and storage
@@ -117,6 +118,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [The cost of all correctness fixes together](design/cost-of-fixes.md)
 - [What the merge of 451359f costs in speed](design/cost-of-the-merge.md)
 - [Benchmarks of earlier commits](design/earlier-benchmarks.md)
+- [Benchmarks of 0.1.2 and 0.1.3](design/benchmarks-of-0.1.3.md)
 - [The peak at full size](design/full-size-peak.md)
 - [Where the time of the peak goes](design/where-the-time-goes.md)
 - [Ingest, history and peak against e72d234](design/comparison-with-e72d234.md)

@@ -11,7 +11,7 @@ and one machine has [mispredicted](separate-machines.md) merges and zone loss.
 One run of 488af2b5, after 24 of 24 right answers on one machine with the same scripts. 510 cores in three zones: 216 `blob,query`, 3 catalog and 18 Kafka nodes of 2 cores, and 9 writers of 4.
 Eight load machines of 4 cores. Defaults, except `catalog.snapshot_retention=3m` and `kafka.trim_delay=30s` to save disk. The backfill took 6 minutes. All 216 nodes then restarted at once and were ready in 34 to 48 s.
 After 3 minutes of warm-up and 30 measured, one zone lost power for 4 minutes; the run ended 3 minutes after its restart. It took 509 core-hours.
-[benchmarks.md](../../docs/internals/benchmarks.md#the-peak-benchmark-at-full-size) has the figures.
+[benchmarks-of-0.1.3.md](benchmarks-of-0.1.3.md#the-peak-benchmark-at-full-size) has the figures.
 
 **The answer is no.** Scan p99 was 10.9 s at 73 scans/s, which also misses the brief's 8 s, and at only two thirds of the ingest rate. Single minutes had 4.7 to 20.9 s.
 The floors were lost in the first minutes. The run continued because the merges, the outage and the sampled answers were still unknown.

@@ -4,7 +4,7 @@
 sent the query to the generic engine, and the varied funnels were about 2.5 times cheaper than ClickHouse. Funnels were also two thirds of the scan CPU on real machines.
 
 **Result.** The kernel is general, and the varied funnels pass 10x by less than the difference between two runs. The reference mix is not cheaper.
-[docs/guide/funnels.md](../../docs/guide/funnels.md#cost) has the figures. Run at the same time, the previous kernel and b4b71c0 took 0.76 and 0.91, 0.78 and 0.98, 0.79 and 0.96,
+[funnel-kernel.md](../../docs/internals/funnel-kernel.md#cost) has the figures. Run at the same time, the previous kernel and b4b71c0 took 0.76 and 0.91, 0.78 and 0.98, 0.79 and 0.96,
 0.81 and 0.82, and 0.83 and 0.81 ns a row on the mix.
 
 Figures here are CPU nanoseconds per row in range, on a shared machine at a load of 30 to 95 on 32 cores, where one build varies by half from minute to minute.
