@@ -14,6 +14,7 @@ import io.loglake.scan.Plans.Measure;
 import io.loglake.workload.EventBatchBuilder;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventSchema;
+import io.loglake.workload.FunnelSteps;
 import io.loglake.workload.Session;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -48,6 +49,9 @@ public final class ScanBenchmark {
    */
   private static final boolean IS_STRIPE = Boolean.getBoolean("scan.stripe");
 
+  /** With this property, funnels have {@link FunnelSteps#drawFreshSteps fresh steps}. */
+  private static final boolean HAS_FRESH_STEPS = Boolean.getBoolean("scan.freshSteps");
+
   /** With this property, each query starts with CPU caches that other data has filled. */
   private static final long[] EVICTION_BUFFER =
       new long[Boolean.getBoolean("scan.coldCpuCache") ? 6 << 20 : 0];
@@ -56,16 +60,6 @@ public final class ScanBenchmark {
   private static final int WARM_UP_PASSES = 10;
   private static final int TIMED_PASSES = 4;
   private static final int SHARD_COUNT = 2;
-  private static final List<String> STEPS =
-      List.of(
-          "impression",
-          "page_view",
-          "search",
-          "click",
-          "item_view",
-          "add_to_cart",
-          "checkout",
-          "purchase");
 
   /** The share of each shape in the campaign class. A drawn mix has few of its costly queries. */
   private static final Map<String, Double> CAMPAIGN_SHAPE_SHARES =
@@ -188,11 +182,12 @@ public final class ScanBenchmark {
 
   /**
    * Keeps the best time of each query in {@code nanosByQuery}, which discards the noise of a shared
-   * machine.
+   * machine. Fresh steps differ in each pass, so their times are averaged.
    */
   private void measureShape(
       TestTable table, Function<List<Expression>, PlanNode> shape, long[] nanosByQuery) {
-    random.setSeed(1);
+    // Repeated passes would let the indexes memorize fresh steps.
+    random.setSeed(HAS_FRESH_STEPS ? random.nextLong() : 1);
     for (int query = 0; query < nanosByQuery.length; query++) {
       long durationMillis = getRangeMillis(query);
       List<Expression> conjuncts = new ArrayList<>();
@@ -214,7 +209,10 @@ public final class ScanBenchmark {
               plan, table.service.createSource(table.getSnapshot(), shards, context), context)
           .readAll();
       long nanos = THREADS.getCurrentThreadCpuTime() - startNanos;
-      nanosByQuery[query] = nanosByQuery[query] == 0 ? nanos : Math.min(nanos, nanosByQuery[query]);
+      nanosByQuery[query] =
+          HAS_FRESH_STEPS
+              ? nanosByQuery[query] + nanos / TIMED_PASSES
+              : nanosByQuery[query] == 0 ? nanos : Math.min(nanos, nanosByQuery[query]);
     }
   }
 
@@ -309,13 +307,10 @@ public final class ScanBenchmark {
   private PlanNode createFunnel(
       List<Expression> conjuncts, int windowMinutes, String condition, String group) {
     List<String> steps =
-        random
-            .ints(0, STEPS.size())
-            .distinct()
-            .limit(random.nextInt(3, 6))
-            .sorted()
-            .mapToObj(STEPS::get)
-            .toList();
+        (HAS_FRESH_STEPS
+                ? FunnelSteps.drawFreshSteps(generator, random)
+                : FunnelSteps.drawReferenceSteps(random))
+            .stream().map(EventSchema.EVENT_TYPES::get).toList();
     conjuncts.add(plans.compare("event_type", "in", steps.toArray()));
     if (condition != null) {
       conjuncts.add(drawCondition(condition, 1));

@@ -35,6 +35,13 @@ public final class LoadOptions {
   public List<ShapeSet> variedSets = List.of(ShapeSet.TUNING);
 
   @Option(
+      names = "--fresh-steps",
+      paramLabel = "SHARE",
+      description =
+          "Share of the reference funnels, from 0 to 1, whose steps are drawn from the 50 most frequent event types in any order. Default: 0.")
+  double freshStepShare;
+
+  @Option(
       names = "--lookups",
       paramLabel = "N",
       description = "Open-loop lookups a second. Default: ${DEFAULT-VALUE}.")
@@ -79,5 +86,8 @@ public final class LoadOptions {
             && sampleCount >= 0
             && quietTableCount >= 0,
         "Expected --duration of at least 1s and no negative count or rate");
+    Benchmarks.requireValid(
+        freshStepShare >= 0 && freshStepShare <= 1,
+        "Expected 0 <= --fresh-steps <= 1, got " + freshStepShare);
   }
 }

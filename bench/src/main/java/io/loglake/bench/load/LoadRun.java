@@ -48,7 +48,8 @@ public final class LoadRun {
     ClusterMonitor monitor = new ClusterMonitor(table);
     AnswerSampler sampler =
         new AnswerSampler(dataset, traffic, (double) options.sampleCount / part.count, errors);
-    try (QueryLoad queries = new QueryLoad(dataset, urls, sampler, part, errors);
+    try (QueryLoad queries =
+            new QueryLoad(dataset, options.freshStepShare, urls, sampler, part, errors);
         ExecutorService executor = Executors.newCachedThreadPool()) {
       int scanClientCount = traffic.addClients(queries, options, part);
       addLookups(queries, options, part);

@@ -39,6 +39,7 @@ public final class QueryLoad implements AutoCloseable {
   private static final int CONNECT_THREAD_COUNT = 16;
 
   private final Dataset dataset;
+  private final double freshStepShare;
   private final List<String> urls;
   private final AnswerSampler sampler;
   private final OverloadGuard overloadGuard;
@@ -56,9 +57,16 @@ public final class QueryLoad implements AutoCloseable {
     QueryRequest drawQuery(QueryGenerator generator, Schedule schedule, long nowMillis);
   }
 
-  QueryLoad(Dataset dataset, List<String> urls, AnswerSampler sampler, Part part, ErrorLog errors) {
+  QueryLoad(
+      Dataset dataset,
+      double freshStepShare,
+      List<String> urls,
+      AnswerSampler sampler,
+      Part part,
+      ErrorLog errors) {
     overloadGuard = new OverloadGuard(part.count);
     this.dataset = dataset;
+    this.freshStepShare = freshStepShare;
     this.urls = urls;
     this.sampler = sampler;
     this.errors = errors;
@@ -135,7 +143,8 @@ public final class QueryLoad implements AutoCloseable {
   }
 
   private void addLoop(Thread.Builder thread, BiConsumer<QueryGenerator, Schedule> loop) {
-    QueryGenerator generator = new QueryGenerator(dataset, ThreadLocalRandom.current().nextLong());
+    QueryGenerator generator =
+        new QueryGenerator(dataset, ThreadLocalRandom.current().nextLong(), freshStepShare);
     loopStarters.add(
         schedule ->
             thread.start(

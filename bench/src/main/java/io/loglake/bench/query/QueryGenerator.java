@@ -8,7 +8,7 @@ import io.loglake.bench.query.WorkloadQuery.Measure;
 import io.loglake.bench.query.WorkloadQuery.QueryClass;
 import io.loglake.bench.query.WorkloadQuery.Range;
 import io.loglake.workload.EventGenerator;
-import io.loglake.workload.EventSchema;
+import io.loglake.workload.FunnelSteps;
 import io.loglake.workload.Session;
 import io.loglake.workload.analysis.AnalysisKind;
 import io.loglake.workload.analysis.AnalysisQuery;
@@ -31,18 +31,6 @@ public final class QueryGenerator {
   /** The longest range over the shortest: 20 billion rows over 100 million. */
   private static final double RANGE_RATIO = 200;
 
-  private static final List<Integer> FUNNEL_STEPS =
-      Stream.of(
-              "impression",
-              "page_view",
-              "search",
-              "click",
-              "item_view",
-              "add_to_cart",
-              "checkout",
-              "purchase")
-          .map(EventSchema.EVENT_TYPES::indexOf)
-          .toList();
   private static final List<Integer> WINDOW_MINUTES = List.of(1, 5, 10, 30, 60);
   private static final List<Attribute> CAMPAIGN_GROUPS =
       List.of(Attribute.MINUTE, Attribute.PAGE, Attribute.REGION, Attribute.EVENT_TYPE);
@@ -52,9 +40,16 @@ public final class QueryGenerator {
       List.of(Attribute.PLATFORM, Attribute.CHANNEL, Attribute.APP_VERSION, Attribute.REGION);
 
   private final Dataset dataset;
+  private final double freshStepShare;
   private final Random random;
 
   public QueryGenerator(Dataset dataset, long seed) {
+    this(dataset, seed, 0);
+  }
+
+  /** {@code freshStepShare} of the funnels have {@link FunnelSteps#drawFreshSteps fresh steps}. */
+  public QueryGenerator(Dataset dataset, long seed, double freshStepShare) {
+    this.freshStepShare = freshStepShare;
     this.dataset = dataset;
     random = new Random(new SplittableRandom(seed).nextLong());
   }
@@ -147,13 +142,9 @@ public final class QueryGenerator {
 
   private Funnel drawFunnel(Supplier<Range> drawRange, long nowMillis) {
     List<Integer> steps =
-        random
-            .ints(0, FUNNEL_STEPS.size())
-            .distinct()
-            .limit(random.nextInt(3, 6))
-            .sorted()
-            .mapToObj(FUNNEL_STEPS::get)
-            .toList();
+        freshStepShare > 0 && random.nextDouble() < freshStepShare
+            ? FunnelSteps.drawFreshSteps(dataset.generator(), random)
+            : FunnelSteps.drawReferenceSteps(random);
     return new Funnel(
         drawRange.get(),
         steps,

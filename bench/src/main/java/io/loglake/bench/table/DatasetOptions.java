@@ -7,6 +7,8 @@ import io.loglake.workload.EventGenerator;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The flags that define the contents of the benchmark table. */
@@ -31,6 +33,13 @@ public final class DatasetOptions {
       description =
           "Span of the starting rows, which is also the longest range. Default: 10000s; 30d for bench history.")
   public Duration history;
+
+  @Option(
+      names = "--key-count",
+      paramLabel = "N",
+      description =
+          "Users of the reference table. 50000000 times --scale keeps the 7 sessions a user of the full size. Default: 50000000; that times --scale for bench history.")
+  @Nullable Long keyCount;
 
   @Option(names = "--seed", description = "Seed of the records. Default: ${DEFAULT-VALUE}.")
   long seed = 1;
@@ -72,7 +81,7 @@ public final class DatasetOptions {
         new EventGenerator(
             seed,
             scale * Dataset.FULL_SCALE_RECORDS_PER_SECOND,
-            EventGenerator.DEFAULT_USER_COUNT,
+            Objects.requireNonNullElse(keyCount, EventGenerator.DEFAULT_USER_COUNT),
             !isSkewDisabled,
             botLifetime.toMillis()),
         history.toMillis(),
@@ -100,7 +109,8 @@ public final class DatasetOptions {
         new EventGenerator(
             seed,
             recordsPerSecond,
-            (long) (scale * EventGenerator.DEFAULT_USER_COUNT),
+            Objects.requireNonNullElse(
+                keyCount, (long) (scale * EventGenerator.DEFAULT_USER_COUNT)),
             !isSkewDisabled,
             botLifetime.toMillis(),
             new DailyCycle(liveStartMillis, liveRecordsPerSecond / recordsPerSecond)),
@@ -116,6 +126,8 @@ public final class DatasetOptions {
         scale >= 1e-5 && scale <= 1.1, "Expected 0.00001 <= --scale <= 1.1, got " + scale);
     Benchmarks.requireValid(
         partitionCount >= 0, "Expected --partitions >= 0, got " + partitionCount);
+    Benchmarks.requireValid(
+        keyCount == null || keyCount >= 1, "Expected --key-count >= 1, got " + keyCount);
   }
 
   private int getPartitionCount(int scaledCount) {
