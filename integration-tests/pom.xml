@@ -16,6 +16,13 @@
   <dependencies>
     <dependency>
       <groupId>io.loglake</groupId>
+      <artifactId>loglake-ingest</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.loglake</groupId>
       <artifactId>loglake-bench</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -76,7 +76,7 @@ public interface Catalog extends Membership {
 
   void addColumn(String tableName, ColumnDefinition column);
 
-  /** Changes a column between TIMESTAMP and TIMESTAMPTZ, which store the same values. */
+  /** Widens an integer or decimal column, or changes one between TIMESTAMP and TIMESTAMPTZ. */
   void alterColumnType(String tableName, String columnName, DataType type);
 
   void setTableOptions(String tableName, Map<String, String> options);

@@ -47,7 +47,9 @@ public record Checkpoint(
     // Stored log entries hold fingerprints, so a table that has no such column must add 0.
     long changeHash =
         columns.stream()
-            .filter(column -> column.isDropped() || !column.formerNames().isEmpty())
+            .filter(
+                column ->
+                    column.isDropped() || column.isWidened() || !column.formerNames().isEmpty())
             .mapToLong(
                 column ->
                     Hashing.murmur3_128()
@@ -56,13 +58,20 @@ public record Checkpoint(
                                 + ":"
                                 + column.name()
                                 + column.formerNames()
-                                + Objects.toString(column.aliases(), ""))
+                                + Objects.toString(column.aliases(), "")
+                                + describeWidening(column))
                         .asLong())
             .sum();
     return (changeHash >>> 2)
         + fieldCount * 16L
         + (options.roundsDecimals() ? 8 : 0)
         + options.epochUnit().ordinal();
+  }
+
+  private static String describeWidening(Column column) {
+    return column.isWidened()
+        ? ":" + column.type().kind().name() + column.type().precision() + column.nullable()
+        : "";
   }
 
   /**

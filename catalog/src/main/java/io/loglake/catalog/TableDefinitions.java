@@ -118,12 +118,10 @@ public final class TableDefinitions {
 
   public static TableDefinition alterColumnType(TableDefinition table, String name, DataType type) {
     Column column = getColumn(table, name);
-    if (column.isHidden()
-        || column.type().kind() != TypeKind.TIMESTAMP
-        || type.kind() != TypeKind.TIMESTAMP) {
+    if (column.isHidden() || !keepsStoredValues(column.type(), type)) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
-          "Only a declared column can change its type, between TIMESTAMP and TIMESTAMPTZ: column=%s, type=%s, newType=%s"
+          "Only a declared column can change its type: from INTEGER to BIGINT, to more DECIMAL precision (up to 18) at the same scale, or between TIMESTAMP and TIMESTAMPTZ: column=%s, type=%s, newType=%s"
               .formatted(name, column.type(), type));
     }
     return replaceColumn(
@@ -133,11 +131,25 @@ public final class TableDefinitions {
             name,
             type,
             column.nullable(),
-            column.isSmallint(),
+            false,
             column.path(),
             column.formerNames(),
             column.aliases(),
-            false));
+            false,
+            column.isWidened() || type.kind() != TypeKind.TIMESTAMP));
+  }
+
+  private static boolean keepsStoredValues(DataType oldType, DataType newType) {
+    return switch (oldType.kind()) {
+      case INTEGER, BIGINT -> newType.equals(DataType.BIGINT);
+      case DECIMAL ->
+          newType.kind() == TypeKind.DECIMAL
+              && newType.scale() == oldType.scale()
+              && newType.precision() >= oldType.precision()
+              && newType.precision() <= DataType.MAX_DECIMAL_PRECISION;
+      case TIMESTAMP -> newType.kind() == TypeKind.TIMESTAMP;
+      default -> false;
+    };
   }
 
   /** The default topic is named after the table, so it becomes an explicit option. */
@@ -170,7 +182,8 @@ public final class TableDefinitions {
                     column.path(),
                     formerNames,
                     column.aliases(),
-                    false))
+                    false,
+                    column.isWidened()))
             .schema();
     Map<String, String> options = new TreeMap<>(table.options());
     listFieldIdsByOption(schema)
@@ -216,7 +229,8 @@ public final class TableDefinitions {
             null,
             List.of(),
             null,
-            true));
+            true,
+            column.isWidened()));
   }
 
   /** Completes {@code newTable}, the result of one ADD, RENAME or DROP COLUMN. */
@@ -279,7 +293,10 @@ public final class TableDefinitions {
   public static TableDefinition setOptions(TableDefinition table, Map<String, String> changes) {
     Map<String, String> options = new TreeMap<>(table.options());
     options.putAll(changes);
-    TableOptions.parse(table.name(), options);
+    if (TableOptions.parse(table.name(), options).format() != TableOptions.parse(table).format()) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED, "Table option format cannot change after CREATE TABLE");
+    }
     if (changes.get(TableOptions.KAFKA_START) instanceof String start
         && !start.equalsIgnoreCase("earliest")) {
       throw new LogLakeException(
@@ -328,6 +345,7 @@ public final class TableDefinitions {
             path == null ? null : FieldPath.addRoot(path),
             List.of(),
             null,
+            false,
             false));
   }
 

@@ -33,7 +33,8 @@ public record TableOptions(
     TimeUnit epochUnit,
     @Nullable TopicStart start,
     boolean allowsCompactedTopic,
-    boolean roundsDecimals) {
+    boolean roundsDecimals,
+    RecordFormat format) {
   public static final String TIME_COLUMN = "time_column";
   public static final String PARTITION_BY = "partition_by";
   public static final String BUCKET_BY = "bucket_by";
@@ -97,10 +98,6 @@ public record TableOptions(
                 .formatted(key, String.join(", ", KEYS)));
       }
     }
-    String format = options.getOrDefault(FORMAT, "json");
-    if (!format.equalsIgnoreCase("json")) {
-      throw createValueError(FORMAT, format, "'json'");
-    }
     String unitText = options.getOrDefault(EPOCH_UNIT, "ms");
     TimeUnit epochUnit = EPOCH_UNITS.get(unitText.toLowerCase(Locale.ROOT));
     if (epochUnit == null) {
@@ -114,7 +111,8 @@ public record TableOptions(
         epochUnit,
         start == null ? null : TopicStart.parse(start),
         parseBoolean(KAFKA_ALLOW_COMPACTED, options.getOrDefault(KAFKA_ALLOW_COMPACTED, "false")),
-        parseBoolean(ROUND_DECIMALS, options.getOrDefault(ROUND_DECIMALS, "false")));
+        parseBoolean(ROUND_DECIMALS, options.getOrDefault(ROUND_DECIMALS, "false")),
+        RecordFormat.parse(options.getOrDefault(FORMAT, "json")));
   }
 
   /** Returns false for a table that only statements fill. */

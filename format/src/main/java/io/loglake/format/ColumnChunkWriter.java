@@ -113,6 +113,7 @@ final class ColumnChunkWriter {
 
   FetchedChunk getWrittenPage(int page, int rowCount) {
     return new FetchedChunk(
+        ParquetSchema.getPhysicalType(leaf.type()),
         leaf.maxDefinitionLevel(),
         List.of(
             new FetchedChunk.Page(

@@ -30,6 +30,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ public final class DataFileReader {
   private final ObjectStore store;
   private final DataFile file;
   private final FileDirectory directory;
+  private final List<Type> storedTypes;
   private final FileDecoder decoder;
   private final RangeCache<IndexSegment> segments;
   private final RangeCache<BytesVector> dictionaries;
@@ -58,12 +60,15 @@ public final class DataFileReader {
   private DataFileReader(
       ObjectStore store,
       DataFile file,
-      FileDirectory directory,
+      byte[] tail,
+      PageCodec codec,
       @Nullable DictionaryCache dictionaryCache) {
     this.dictionaryCache = dictionaryCache;
     this.store = store;
     this.file = file;
+    FileDirectory directory = FileDirectory.read(file.path(), tail, codec);
     this.directory = directory;
+    storedTypes = StoredTypes.readTypes(tail, directory.chunks());
     decoder = new FileDecoder(file.path());
     sizeBytes.set(512 + 48L * directory.chunks().size() + 160L * directory.segments().size());
     segments = new RangeCache<>(id -> directory.segments().get(id).location(), this::decodeSegment);
@@ -85,13 +90,10 @@ public final class DataFileReader {
         .readRanges(file.path(), List.of(locateTail(file)), priority)
         .thenApply(
             parts ->
-                new DataFileReader(
-                    store,
-                    file,
-                    PageCodec.decode(
-                        file.path(),
-                        codec -> FileDirectory.read(file.path(), parts.getFirst(), codec)),
-                    dictionaryCache));
+                PageCodec.decode(
+                    file.path(),
+                    codec ->
+                        new DataFileReader(store, file, parts.getFirst(), codec, dictionaryCache)));
   }
 
   FileDirectory getDirectory() {
@@ -437,6 +439,7 @@ public final class DataFileReader {
                           chunksByFieldId.put(
                               chunk.fieldId(),
                               new FetchedChunk(
+                                  storedTypes.get(id),
                                   chunk.maxDefinitionLevel(),
                                   selection.locatePages(
                                       id,

@@ -17,11 +17,19 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
-/** The fetched pages of one leaf column, and their decoding. */
+/**
+ * The fetched pages of one leaf column, and their decoding.
+ *
+ * @param storedType the type in the file, which is narrower than that of a column widened since
+ */
 record FetchedChunk(
-    int maxDefinitionLevel, List<Page> pages, @Nullable Supplier<BytesVector> dictionary) {
+    Type storedType,
+    int maxDefinitionLevel,
+    List<Page> pages,
+    @Nullable Supplier<BytesVector> dictionary) {
 
   /** A compressed page, of which {@code rows} are selected. */
   record Page(byte[] bytes, int offset, int length, int tag, int rowCount, List<RowRange> rows) {
@@ -53,7 +61,7 @@ record FetchedChunk(
   }
 
   FetchedChunk selectPage(int index) {
-    return new FetchedChunk(maxDefinitionLevel, List.of(pages.get(index)), dictionary);
+    return new FetchedChunk(storedType, maxDefinitionLevel, List.of(pages.get(index)), dictionary);
   }
 
   /** Selects all rows of the first page. */
@@ -65,6 +73,7 @@ record FetchedChunk(
   FetchedChunk selectRowsOfPage(List<RowRange> rows) {
     Page page = pages.getFirst();
     return new FetchedChunk(
+        storedType,
         maxDefinitionLevel,
         List.of(new Page(page.bytes, page.offset, page.length, page.tag, page.rowCount, rows)),
         dictionary);
@@ -72,7 +81,8 @@ record FetchedChunk(
 
   /** Decodes a fixed-width column; a double is its bits. */
   LongVector decodeNumbers(
-      int valueBytes, int rowCount, @Nullable ColumnVector unused, PageCodec codec) {
+      DataType type, int rowCount, @Nullable ColumnVector unused, PageCodec codec) {
+    int valueBytes = NumberCodec.getStoredValueBytes(type, storedType);
     long[] values = reuseLongs(unused, rowCount);
     boolean[] nulls = null;
     int position = 0;
@@ -203,7 +213,12 @@ record FetchedChunk(
     }
     long[] values = reuseLongs(unusedValues, page.rowCount);
     NumberCodec.decode(
-        page.getEncoding(), body, NumberCodec.getValueBytes(type), values, 0, valueCount);
+        page.getEncoding(),
+        body,
+        NumberCodec.getStoredValueBytes(type, storedType),
+        values,
+        0,
+        valueCount);
     return new DensePage(new LongVector(values, null, valueCount), rows, page.rowCount);
   }
 

@@ -9,7 +9,6 @@ import io.loglake.core.vector.DictionaryVector;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
 import io.loglake.core.vector.VectorBuilder;
-import io.loglake.format.encoding.NumberCodec;
 import io.loglake.format.encoding.ParquetSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -206,9 +205,8 @@ public final class FetchedRows {
                   chunk.decodeMaps(
                       Objects.requireNonNull(chunksByFieldId.get(leaves.getLast().fieldId())),
                       codec);
-              case DOUBLE -> toDoubles(chunk.decodeNumbers(Long.BYTES, rowCount, null, codec));
-              default ->
-                  chunk.decodeNumbers(NumberCodec.getValueBytes(type), rowCount, unused, codec);
+              case DOUBLE -> toDoubles(chunk.decodeNumbers(type, rowCount, null, codec));
+              default -> chunk.decodeNumbers(type, rowCount, unused, codec);
             });
   }
 

@@ -10,6 +10,7 @@ import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.fetch.LeaderEpochs;
 import io.loglake.ingest.fetch.LogReader;
+import io.loglake.ingest.registry.SchemaRegistry;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +87,7 @@ public final class SourceTopics implements AutoCloseable {
   private final Catalog catalog;
   private final VersionedProperty<KafkaRegistry> registry;
   private final TopicOwnership ownership;
+  private final SchemaRegistry schemaRegistry;
   private final Function<Map<String, Object>, Admin> adminFactory;
   private @Nullable Admin admin;
   private String adminBootstrapServers = "";
@@ -113,6 +115,15 @@ public final class SourceTopics implements AutoCloseable {
     this.catalog = catalog;
     registry = KafkaRegistry.openProperty(catalog);
     ownership = new TopicOwnership(catalog);
+    schemaRegistry =
+        new SchemaRegistry(
+            settings.get(IngestSettings.SCHEMA_REGISTRY_URL),
+            settings.get(IngestSettings.SCHEMA_REGISTRY_USERNAME),
+            settings.get(IngestSettings.SCHEMA_REGISTRY_PASSWORD));
+  }
+
+  public SchemaRegistry getSchemaRegistry() {
+    return schemaRegistry;
   }
 
   public static boolean hasTopic(TableSnapshot table) {
@@ -514,6 +525,7 @@ public final class SourceTopics implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    schemaRegistry.close();
     if (admin != null) {
       admin.close(Duration.ZERO);
     }

@@ -186,6 +186,7 @@ class OpenTableTest {
         for change, expected_row in [
                 ("ADD COLUMN seen TIMESTAMP", {"id": 1, "name": "a", "seen": None}),
                 ("ALTER COLUMN seen TYPE TIMESTAMPTZ", {"id": 1, "name": "a", "seen": None}),
+                ("ALTER COLUMN id TYPE BIGINT", {"id": 1, "name": "a", "seen": None}),
                 ("RENAME COLUMN name TO label", {"id": 1, "label": "a", "seen": None}),
                 ("DROP COLUMN label", {"id": 1, "seen": None}),
                 ("ADD COLUMN label VARCHAR", {"id": 1, "seen": None, "label": None})]:

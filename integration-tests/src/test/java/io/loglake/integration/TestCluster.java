@@ -32,6 +32,7 @@ import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
@@ -184,6 +185,11 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public KafkaProducer<String, String> createProducer(Map<String, Object> extraProperties) {
+    return createProducer(extraProperties, new StringSerializer());
+  }
+
+  public <T> KafkaProducer<String, T> createProducer(
+      Map<String, Object> extraProperties, Serializer<T> valueSerializer) {
     try (ClusterConnection connection = connectAsTool()) {
       Map<String, Object> properties = new HashMap<>();
       new SourceTopics(connection.getSettings(), connection.getCatalog())
@@ -191,7 +197,7 @@ public final class TestCluster implements AutoCloseable {
           .forEach((key, value) -> properties.put(key.toString(), value));
       properties.put(ProducerConfig.BATCH_SIZE_CONFIG, 256 * 1024);
       properties.putAll(extraProperties);
-      return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+      return new KafkaProducer<>(properties, new StringSerializer(), valueSerializer);
     }
   }
 

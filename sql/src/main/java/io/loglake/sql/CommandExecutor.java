@@ -3,6 +3,7 @@ package io.loglake.sql;
 import com.google.common.primitives.Longs;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.type.TypeKind;
 import io.loglake.sql.parser.Command;
 import io.loglake.sql.parser.SqlException;
 import io.loglake.sql.parser.StatementParser;
@@ -82,7 +83,9 @@ final class CommandExecutor {
     UserAccount account = beginCommand();
     return switch (command) {
       case Command.AlterColumnType alter
-          when !alter.convertsInUtc() && !parameters.getTimeZone().equals(ZoneOffset.UTC) ->
+          when alter.type().kind() == TypeKind.TIMESTAMP
+              && !alter.convertsInUtc()
+              && !parameters.getTimeZone().equals(ZoneOffset.UTC) ->
           throw new SqlException(
               ErrorCode.FEATURE_NOT_SUPPORTED,
               "stored times can be converted only in UTC: TimeZone=" + parameters.getTimeZone(),

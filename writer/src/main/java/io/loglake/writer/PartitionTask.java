@@ -54,6 +54,11 @@ final class PartitionTask {
 
   long nextAttemptNanos = System.nanoTime();
 
+  /** The records below this offset existed at {@link #observedNanos}. */
+  private long observedEndOffset;
+
+  private long observedNanos;
+
   PartitionTask(PartitionShare share) {
     this.share = share;
     sessionStart = rangeStart = position = new SourcePosition("", 0, -1);
@@ -62,6 +67,7 @@ final class PartitionTask {
   void startSession(SourcePosition committed) {
     long firstOffset = share.findNextOffset(committed.nextOffset());
     sessionStart = committed;
+    observedEndOffset = 0;
     firstEventsByProducerId.clear();
     rangeStart =
         position =
@@ -78,6 +84,25 @@ final class PartitionTask {
     isFetching = false;
     lagRecords = 0;
     nextAttemptNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+  }
+
+  /** Keeps the session and its rows, and fetches from the position again after a delay. */
+  void postponeFetch(String cause) {
+    failure = cause;
+    isFetching = false;
+    nextAttemptNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+  }
+
+  /**
+   * Returns a time at which {@code batch} of {@code result} existed. It stays the same when the
+   * batch is fetched again, so that a slow registry's answer about its schema ids still applies.
+   */
+  long observeBatch(FetchResult.SourceBatch batch, FetchResult.Batches result) {
+    if (batch.header().nextOffset() > observedEndOffset) {
+      observedEndOffset = result.batches().getLast().header().nextOffset();
+      observedNanos = System.nanoTime();
+    }
+    return observedNanos;
   }
 
   /**

@@ -3,9 +3,12 @@ package io.loglake.writer;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.ingest.fetch.BatchDecoder;
 import io.loglake.ingest.json.RecordConverter;
+import io.loglake.ingest.registry.RegistryDecoder;
+import io.loglake.ingest.registry.SchemaRegistry;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of a writer's readers, whatever the number of tables. Only a reader that holds
@@ -21,7 +24,8 @@ final class ReadBufferPool {
   private final SequencedMap<SourceReader, Buffers> idleBuffersByReader = new LinkedHashMap<>();
   private int unallocatedCount;
 
-  record Buffers(BatchDecoder decoder, RecordConverter converter) {}
+  record Buffers(
+      BatchDecoder decoder, RecordConverter converter, @Nullable RegistryDecoder registryDecoder) {}
 
   ReadBufferPool(long heapBytes) {
     unallocatedCount =
@@ -30,7 +34,7 @@ final class ReadBufferPool {
   }
 
   /** Waits in arrival order. Returns the previous buffers of {@code reader} if they still exist. */
-  Buffers acquireBuffers(SourceReader reader, TableDefinition table) {
+  Buffers acquireBuffers(SourceReader reader, TableDefinition table, SchemaRegistry registry) {
     permits.acquireUninterruptibly();
     BatchDecoder decoder;
     synchronized (this) {
@@ -44,7 +48,8 @@ final class ReadBufferPool {
         decoder = idleBuffersByReader.sequencedValues().removeFirst().decoder();
       }
     }
-    return new Buffers(decoder, new RecordConverter(table));
+    RegistryDecoder registryDecoder = RegistryDecoder.createForTable(registry, table);
+    return new Buffers(decoder, new RecordConverter(table, registryDecoder), registryDecoder);
   }
 
   /** The converter of {@code buffers} must be empty. */

@@ -14,6 +14,8 @@ import io.loglake.ingest.fetch.BatchFetcher;
 import io.loglake.ingest.fetch.FetchResult;
 import io.loglake.ingest.fetch.RejectionKey;
 import io.loglake.ingest.json.RecordConverter;
+import io.loglake.ingest.registry.RegistryDecoder;
+import io.loglake.ingest.registry.SchemaUnavailableException;
 import io.micrometer.core.instrument.Counter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -240,7 +242,8 @@ final class SourceReader {
 
   private ReadBufferPool.Buffers acquireBuffers() {
     if (buffers == null) {
-      buffers = context.readBuffers().acquireBuffers(this, table);
+      buffers =
+          context.readBuffers().acquireBuffers(this, table, context.topics().getSchemaRegistry());
     }
     return buffers;
   }
@@ -274,8 +277,16 @@ final class SourceReader {
                   sessionStarter.stopAtPosition(task, reason, task.listResumeTransactions(batch)));
           return;
         }
-
+        if (acquireBuffers().registryDecoder() instanceof RegistryDecoder decoder) {
+          decoder.setObservedNanos(task.observeBatch(batch, result));
+        }
         convertBatch(task, batch, stripeEnd);
+      } catch (SchemaUnavailableException exception) {
+        long unreadCount =
+            result.batches().getLast().header().nextOffset() - task.position.nextOffset();
+        task.recordLag(result.lagRecords() + unreadCount);
+        task.postponeFetch(String.valueOf(exception.getMessage()));
+        return;
       } catch (UncheckedIOException | KafkaException exception) {
         restartTask(task, "Cannot decode a Kafka batch: " + exception.getMessage());
         return;
@@ -342,12 +353,18 @@ final class SourceReader {
                   BatchDecoder.isValidTimestamp(timestampMillis)
                       ? Math.max(timestampMillis, minArrivalMillis)
                       : context.node().clock().millis();
-              if (decoder.getRejectionKey() instanceof RejectionKey key
-                  && key.findRejectionReason(table.tableId()) instanceof String reason) {
-                converter.rejectRecord(
-                    bytes, start, length, partition, offset, arrivalMillis, reason);
-              } else {
-                converter.addRecord(bytes, start, length, partition, offset, arrivalMillis);
+              try {
+                if (decoder.getRejectionKey() instanceof RejectionKey key
+                    && key.findRejectionReason(table.tableId()) instanceof String reason) {
+                  converter.rejectRecord(
+                      bytes, start, length, partition, offset, arrivalMillis, reason);
+                } else {
+                  converter.addRecord(bytes, start, length, partition, offset, arrivalMillis);
+                }
+              } catch (SchemaUnavailableException exception) {
+                // The converter holds the batch's earlier records.
+                advanceTask(task, batch, offset);
+                throw exception;
               }
               if (converter.isFull()) {
                 advanceTask(task, batch, offset + 1);

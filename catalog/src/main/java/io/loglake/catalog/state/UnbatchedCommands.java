@@ -37,6 +37,7 @@ final class UnbatchedCommands {
         };
     String retention = options.getOrDefault(TableOptions.RETENTION, "none");
     if (!OPTION_KEYS.containsAll(options.keySet())
+        || !options.getOrDefault(TableOptions.FORMAT, "json").equalsIgnoreCase("json")
         || !RETENTION.matcher(retention.toLowerCase(Locale.ROOT)).matches()) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE,

@@ -12,6 +12,7 @@ import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.Checkpoint.SourceRange;
 import io.loglake.catalog.CommitResult;
+import io.loglake.catalog.RecordFormat;
 import io.loglake.catalog.TableOptions;
 import io.loglake.catalog.TestTables;
 import io.loglake.core.ErrorCode;
@@ -45,7 +46,7 @@ class LocalCatalogTest {
     "retension,1d,INVALID_PARAMETER_VALUE",
     "retention,30,INVALID_PARAMETER_VALUE",
     "retention,0d,INVALID_PARAMETER_VALUE",
-    "format,avro,INVALID_PARAMETER_VALUE",
+    "format,xml,INVALID_PARAMETER_VALUE",
     "epoch_unit,days,INVALID_PARAMETER_VALUE",
     "kafka_partitions,0,INVALID_PARAMETER_VALUE",
     "kafka_topic,a b,INVALID_PARAMETER_VALUE",
@@ -84,7 +85,14 @@ class LocalCatalogTest {
     assertThat(TableOptions.parse(definition))
         .isEqualTo(
             new TableOptions(
-                "events", 16, Duration.ofDays(30), TimeUnit.MILLISECONDS, null, false, false));
+                "events",
+                16,
+                Duration.ofDays(30),
+                TimeUnit.MILLISECONDS,
+                null,
+                false,
+                false,
+                RecordFormat.JSON));
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     since, and which still match fields; null leaves them to {@link ColumnNames#resolveAliases}
  * @param isDropped whether DROP COLUMN has hidden it. Row checksums include its values, so
  *     compaction keeps them.
+ * @param isWidened whether ALTER COLUMN has widened its type
  */
 public record Column(
     int fieldId,
@@ -27,7 +28,8 @@ public record Column(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String path,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> formerNames,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> aliases,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isDropped) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isDropped,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isWidened) {
   /** The {@code _source_partition} of the rows that a statement inserted. */
   public static final int INSERTED_PARTITION = -1;
 
@@ -58,17 +60,35 @@ public record Column(
   }
 
   public Column(int fieldId, String name, DataType type, boolean nullable) {
-    this(fieldId, name, type, nullable, false, null, List.of(), null, false);
+    this(fieldId, name, type, nullable, false, null, List.of(), null, false, false);
   }
 
   public Column withPath(@Nullable String newPath) {
     return new Column(
-        fieldId, name, type, nullable, isSmallint, newPath, formerNames, aliases, isDropped);
+        fieldId,
+        name,
+        type,
+        nullable,
+        isSmallint,
+        newPath,
+        formerNames,
+        aliases,
+        isDropped,
+        isWidened);
   }
 
   Column withFieldSource(@Nullable String newPath, List<String> newAliases) {
     return new Column(
-        fieldId, name, type, nullable, isSmallint, newPath, formerNames, newAliases, isDropped);
+        fieldId,
+        name,
+        type,
+        nullable,
+        isSmallint,
+        newPath,
+        formerNames,
+        newAliases,
+        isDropped,
+        isWidened);
   }
 
   public boolean isHidden() {

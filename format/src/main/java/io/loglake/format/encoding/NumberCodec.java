@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.Type;
 
 /**
  * The encodings of fixed-width values. A double is its bits; {@code valueBytes} 0 means BOOLEAN.
@@ -22,6 +23,26 @@ public final class NumberCodec {
       case INT32 -> Integer.BYTES;
       default -> Long.BYTES;
     };
+  }
+
+  /**
+   * Returns the width in a file with {@code storedType} of a column that is read as {@code type}.
+   */
+  public static int getStoredValueBytes(DataType type, Type storedType) {
+    Type expectedType = ParquetSchema.getPhysicalType(type);
+    if (storedType == expectedType) {
+      return getValueBytes(type);
+    }
+    if (storedType == Type.INT32 && expectedType == Type.INT64) {
+      return Integer.BYTES;
+    }
+    // A cache may load a newer file for a column that a query used before it was widened.
+    if (storedType == Type.INT64 && expectedType == Type.INT32) {
+      return Long.BYTES;
+    }
+    throw new IllegalStateException(
+        "Stored type differs from the column's: storedType=%s, type=%s"
+            .formatted(storedType, type));
   }
 
   /** Returns the layouts that suit {@code type}, the fastest to decode first. */

@@ -6,6 +6,7 @@ import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
 import io.loglake.core.vector.DoubleVector;
 import io.loglake.core.vector.LongVector;
+import io.loglake.ingest.json.JsonNumbers;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -67,10 +68,10 @@ final class ScalarJson {
       case TIME -> formatTime(leaf.getInstant(slot));
       case TIMESTAMP, INT96 -> leaf.getInstant(slot).toString();
       case FLOAT, DOUBLE ->
-          formatFloat(
+          JsonNumbers.formatFloat(
               ((DoubleVector) leaf.values()).values()[slot],
               leaf.type().kind() == ScalarType.Kind.FLOAT);
-      case FLOAT16 -> formatFloat(leaf.getFloat16(slot), false);
+      case FLOAT16 -> JsonNumbers.formatFloat(leaf.getFloat16(slot), false);
       case UUID -> {
         ByteBuffer bytes = leaf.getBytes(slot);
         yield new UUID(bytes.getLong(), bytes.getLong()).toString();
@@ -91,24 +92,6 @@ final class ScalarJson {
   private static String formatTime(Instant time) {
     return String.format(Locale.ROOT, "%02d", Math.floorDiv(time.getEpochSecond(), 3600))
         + DateTimeFormatter.ISO_LOCAL_TIME.format(time.atOffset(ZoneOffset.UTC)).substring(2);
-  }
-
-  /**
-   * Writes a whole number without a fraction, and exactly, because the shortest decimal of a large
-   * one is another integer. Only very small and very large numbers have an exponent.
-   */
-  private static String formatFloat(double value, boolean isSinglePrecision) {
-    String text = isSinglePrecision ? Float.toString((float) value) : Double.toString(value);
-    if (value == 0) {
-      return text.replace(".0", "");
-    }
-    if (!(Math.abs(value) >= 1e-4 && Math.abs(value) < 1e19)) {
-      return text;
-    }
-    return (value == Math.rint(value)
-            ? new BigDecimal(value)
-            : new BigDecimal(text).stripTrailingZeros())
-        .toPlainString();
   }
 
   private static BigDecimal readDecimal(LeafValues leaf, int slot) throws JsonGenerationException {

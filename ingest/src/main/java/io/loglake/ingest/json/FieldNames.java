@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.loglake.core.table.Column;
 import io.loglake.ingest.json.ColumnMatcher.Precedence;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -136,6 +137,19 @@ final class FieldNames {
     previous.alternateNext = previous.next;
     previous.next = field;
     return field;
+  }
+
+  /** Returns the column that each of {@code names} fills, by index. */
+  Map<Integer, ColumnBuffer> matchColumns(List<String> names) {
+    Map<Integer, ColumnBuffer> columnsByIndex = new HashMap<>();
+    columnMatcher
+        .selectIndexes(names)
+        .forEach((column, index) -> columnsByIndex.put(index, buffersByColumn.get(column)));
+    return columnsByIndex;
+  }
+
+  @Nullable PathTree findPaths(String name) {
+    return pathsByFieldName.get(name);
   }
 
   private void clearCache() {

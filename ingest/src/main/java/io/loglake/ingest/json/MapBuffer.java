@@ -41,9 +41,18 @@ final class MapBuffer {
   /** Appends the key whose opening quote is at {@code start}, and returns its end. */
   int readKey(JsonScanner scanner, byte[] bytes, int start) {
     int end = keys.readString(scanner, bytes, start);
+    addKeyBit();
+    return end;
+  }
+
+  void appendKey(byte[] source, int start, int length) {
+    keys.appendValue(source, start, length);
+    addKeyBit();
+  }
+
+  private void addKeyBit() {
     int code = keys.getLastCode();
     keyBits |= code < 0 ? 0 : 1L << code;
-    return end;
   }
 
   /** Appends the value whose opening quote is at {@code start}, and returns its end. */

@@ -43,6 +43,22 @@ final class PathTree {
     return subtreeColumns.stream();
   }
 
+  boolean isEndOfPath() {
+    return !columns.isEmpty();
+  }
+
+  @Nullable PathTree findElement(int index) {
+    return elements.get(index);
+  }
+
+  /** The last duplicate of a key wins, also for the descendants that it lacks. */
+  void clearRow(int row) {
+    for (ColumnBuffer column : subtreeColumns) {
+      column.clearRows(row, row + 1);
+      column.hasPathValue = false;
+    }
+  }
+
   private void addColumn(ColumnBuffer column) {
     columns.add(column);
     subtreeColumns.add(column);
@@ -54,11 +70,7 @@ final class PathTree {
   int readValue(JsonScanner scanner, ValueReader reader, int row, int position) {
     int start = scanner.skipWhitespace(position);
     int end = start;
-    // The last duplicate of a key wins, also for the descendants that it lacks.
-    for (ColumnBuffer column : subtreeColumns) {
-      column.clearRows(row, row + 1);
-      column.hasPathValue = false;
-    }
+    clearRow(row);
     for (ColumnBuffer column : columns) {
       column.hasPathValue = true;
       end = reader.readValue(column, row, scanner.bytes, start);
@@ -98,7 +110,7 @@ final class PathTree {
     return findField(scanner.stringBytes, scanner.stringStart, scanner.stringLength);
   }
 
-  private @Nullable PathTree findField(byte[] bytes, int start, int length) {
+  @Nullable PathTree findField(byte[] bytes, int start, int length) {
     for (Child field : fields) {
       if (Arrays.equals(field.name, 0, field.name.length, bytes, start, start + length)) {
         return field.tree;

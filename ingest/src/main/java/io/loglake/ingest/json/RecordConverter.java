@@ -17,8 +17,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts JSON records to column batches of a table, and the records that cannot become a row to
- * batches of {@link TableSchema#REJECTED_RECORDS}. Not thread-safe.
+ * Converts JSON records, or those of a {@link RecordDecoder}, to column batches of a table, and the
+ * records that cannot become a row to batches of {@link TableSchema#REJECTED_RECORDS}. Not
+ * thread-safe.
  */
 public final class RecordConverter {
   public static final int MAX_RECORD_BYTES = 1 << 20;
@@ -54,6 +55,7 @@ public final class RecordConverter {
   private final Map<ColumnBuffer, byte[]> defaultValuesByBuffer = new HashMap<>();
   private final FieldOrder fieldOrder = new FieldOrder();
   private final List<FieldNames.Field> recordFields = new ArrayList<>();
+  private final @Nullable RowSink rowSink;
   private final RecordGroup group;
   private final long[] groupPartitions = new long[RecordGroup.MAX_RECORD_COUNT];
   private final long[] groupOffsets = new long[RecordGroup.MAX_RECORD_COUNT];
@@ -84,22 +86,34 @@ public final class RecordConverter {
 
   /** {@code defaultValues} has the JSON value of a column for the records that lack its field. */
   public RecordConverter(TableDefinition table, Map<Column, String> defaultValues) {
+    this(table, defaultValues, null);
+  }
+
+  /** Without a {@code decoder}, records are JSON whatever the table's format. */
+  public RecordConverter(TableDefinition table, @Nullable RecordDecoder decoder) {
+    this(table, Map.of(), decoder);
+  }
+
+  private RecordConverter(
+      TableDefinition table, Map<Column, String> defaultValues, @Nullable RecordDecoder decoder) {
     this(
         table.schema(),
         EpochUnit.getTableUnit(table),
         TableOptions.parse(table).roundsDecimals(),
-        defaultValues);
+        defaultValues,
+        decoder);
   }
 
   public RecordConverter(TableSchema schema, EpochUnit epochUnit) {
-    this(schema, epochUnit, false, Map.of());
+    this(schema, epochUnit, false, Map.of(), null);
   }
 
   private RecordConverter(
       TableSchema schema,
       EpochUnit epochUnit,
       boolean roundsDecimals,
-      Map<Column, String> defaultValues) {
+      Map<Column, String> defaultValues,
+      @Nullable RecordDecoder decoder) {
     rowCapacity =
         Math.clamp(MAX_BATCH_VALUES / schema.columns().size(), 1, ColumnBuffer.MAX_ROW_CAPACITY);
     int copyCount = RowTextLimit.computeMaxCopyCount(schema);
@@ -134,6 +148,14 @@ public final class RecordConverter {
     }
     group = new RecordGroup(epochUnit);
     valueReader = new ValueReader(scanner, epochUnit);
+    rowSink =
+        decoder == null
+            ? null
+            : new RowSink(
+                decoder,
+                new SinkContext(scanner, valueReader, epochUnit),
+                fieldNames,
+                unmatchedRecordReason);
   }
 
   /** Returns whether {@link #takeBatches} must be called before the next record is added. */
@@ -151,6 +173,10 @@ public final class RecordConverter {
       long offset,
       long arrivalMillis) {
     inputBytes += length;
+    if (rowSink != null) {
+      convertRecord(bytes, start, length, partition, offset, arrivalMillis);
+      return;
+    }
     if (!group.hasCapacity(length)) {
       convertGroup();
     }
@@ -273,10 +299,14 @@ public final class RecordConverter {
       if (length > MAX_RECORD_BYTES) {
         throw new InvalidRecordException("Record is over 1 MiB: " + length + " bytes");
       }
-      scanner.loadText(bytes, start, length);
-      defaultValuesByBuffer.forEach((column, _) -> column.hasPathValue = false);
       valueReader.remainingPathBytes = RowTextLimit.MAX_PATH_TEXT_BYTES;
-      parseRecord(length);
+      if (rowSink != null) {
+        inputBytes += rowSink.readRecord(bytes, start, length, rowCount);
+      } else {
+        scanner.loadText(bytes, start, length);
+        defaultValuesByBuffer.forEach((column, _) -> column.hasPathValue = false);
+        parseRecord(length);
+      }
       if (!defaultValuesByBuffer.isEmpty()) {
         defaultValuesByBuffer.forEach(this::readDefaultValue);
       }

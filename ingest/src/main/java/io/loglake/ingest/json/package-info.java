@@ -1,2 +1,5 @@
-/** Converts JSON records to column vectors, or rejects them. */
+/**
+ * Converts JSON records, and by the same rules decoded binary ones, to column vectors, or rejects
+ * them.
+ */
 package io.loglake.ingest.json;

@@ -228,7 +228,8 @@ public final class PositionResolver implements AutoCloseable {
     unfinished.removeIf(DivergenceSearch::isFinished);
     while (!unfinished.isEmpty()) {
       List<SampledRecord> records = new ArrayList<>();
-      try (var sampler = new RecordSampler(reader, table.getDefinition())) {
+      try (var sampler =
+          new RecordSampler(reader, table.getDefinition(), topics.getSchemaRegistry())) {
         for (DivergenceSearch search : unfinished) {
           cancellationCheck.run();
           records.addAll(search.startRound(sampler));

@@ -1,6 +1,8 @@
 package io.loglake.ingest.resume;
 
 import io.loglake.catalog.TableOptions;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.vector.Batch;
 import io.loglake.ingest.fetch.BatchDecoder;
@@ -8,6 +10,9 @@ import io.loglake.ingest.fetch.FetchResult.SourceBatch;
 import io.loglake.ingest.fetch.LogReader;
 import io.loglake.ingest.json.EpochUnit;
 import io.loglake.ingest.json.RecordConverter;
+import io.loglake.ingest.registry.RegistryDecoder;
+import io.loglake.ingest.registry.SchemaRegistry;
+import io.loglake.ingest.registry.SchemaUnavailableException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -34,11 +39,13 @@ final class RecordSampler implements AutoCloseable {
   /** The first records of an interval, whose offsets from {@code unreadOffset} on were not read. */
   record Sample(List<SampledRecord> records, long unreadOffset, long endOffset) {}
 
-  RecordSampler(LogReader reader, TableDefinition table) {
+  RecordSampler(LogReader reader, TableDefinition table, SchemaRegistry registry) {
     this.reader = reader;
     this.table = table;
     converters =
-        Arrays.stream(EpochUnit.values()).map(unit -> createConverter(table, unit)).toList();
+        Arrays.stream(EpochUnit.values())
+            .map(unit -> createConverter(table, unit, registry))
+            .toList();
   }
 
   /** Returns adjacent intervals that cover {@code startOffset} up to {@code endOffset}. */
@@ -104,7 +111,12 @@ final class RecordSampler implements AutoCloseable {
 
   private void convertRecord(SampledRecord record, byte @Nullable [] payload, int length) {
     for (RecordConverter converter : converters) {
-      converter.addRecord(payload, 0, length, record.partition, record.offset, 0);
+      try {
+        converter.addRecord(payload, 0, length, record.partition, record.offset, 0);
+      } catch (SchemaUnavailableException exception) {
+        throw new LogLakeException(
+            ErrorCode.UNAVAILABLE, String.valueOf(exception.getMessage()), exception);
+      }
       Batch rows = converter.takeBatches().rows();
       if (rows.rowCount() > 0) {
         record.addConversion(table.schema(), rows, 0);
@@ -112,10 +124,12 @@ final class RecordSampler implements AutoCloseable {
     }
   }
 
-  private static RecordConverter createConverter(TableDefinition table, EpochUnit unit) {
+  private static RecordConverter createConverter(
+      TableDefinition table, EpochUnit unit, SchemaRegistry registry) {
     Map<String, String> options = new HashMap<>(table.options());
     options.put(TableOptions.EPOCH_UNIT, unit.name().toLowerCase(Locale.ROOT));
     return new RecordConverter(
-        new TableDefinition(table.tableId(), table.name(), table.schema(), options));
+        new TableDefinition(table.tableId(), table.name(), table.schema(), options),
+        RegistryDecoder.createForTable(registry, table));
   }
 }

@@ -5,6 +5,7 @@ import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.type.DataType;
+import io.loglake.core.type.TypeKind;
 import io.loglake.sql.parser.Lexeme.Kind;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -241,6 +242,9 @@ final class DefinitionParser {
     }
     DataType type = TypeNames.resolveType(parseColumnType());
     boolean hasUsing = cursor.acceptSyntax("using");
+    if (hasUsing && type.kind() != TypeKind.TIMESTAMP) {
+      throw cursor.createUnsupportedError("USING with the type " + type);
+    }
     if (hasUsing
         && !(cursor.readLexeme().text().equals(name)
             && cursor.acceptSyntax("at", "time", "zone")

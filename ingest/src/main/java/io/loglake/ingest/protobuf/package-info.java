@@ -1,0 +1,2 @@
+/** Parses {@code .proto} files, and decodes Protobuf messages with them. */
+package io.loglake.ingest.protobuf;
