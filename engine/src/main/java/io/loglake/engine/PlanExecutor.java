@@ -42,7 +42,9 @@ public interface PlanExecutor {
 
     long getCount(QueryContext.Counter counter);
 
-    /** Returns the node and duration of the slowest task so far. */
+    /**
+     * Returns the last node so far with its cause, and when half and 90% of the nodes were done.
+     */
     String describeSlowestTask();
   }
 }

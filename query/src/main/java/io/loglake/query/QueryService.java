@@ -21,6 +21,7 @@ import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.routing.CombinerRouter;
 import io.loglake.query.routing.WorkerMonitor;
 import io.loglake.query.routing.WorkerRouter;
+import io.loglake.query.trace.TraceLog;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.ShardOwnership;
 import io.loglake.query.worker.WarmStandbys;
@@ -175,6 +176,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
     combiner = coordinator.createCombiner();
     server.registerHandler(Protocol.RUN_GROUP_TASK, combiner::runGroupTask);
     server.registerHandler(Protocol.FIND_RUNNING_QUERIES, coordinator::findRunningQueries);
+    server.registerHandler(TraceLog.READ_TRACES, coordinator.getTraces()::readTraces);
     node.meterRegistry()
         .gauge("loglake.query.running", coordinator, Coordinator::getRunningQueryCount);
     node.meterRegistry().gauge("loglake.query.memory.bytes", memory, MemoryPool::getReservedBytes);

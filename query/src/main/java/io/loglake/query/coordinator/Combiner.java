@@ -5,6 +5,8 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.query.plan.Ranking;
+import io.loglake.query.trace.TaskTimes;
+import io.loglake.query.trace.TraceRecorder;
 import io.loglake.query.worker.GroupBounds;
 import io.loglake.query.worker.PartialResults;
 import io.loglake.query.worker.Protocol;
@@ -68,7 +70,7 @@ public final class Combiner {
             ErrorCode.OVERLOADED,
             "A combiner has too many tasks; retry later: maxTaskCount=" + MAX_TASK_COUNT);
       }
-      TaskSender sender = new TaskSender(services, account);
+      TaskSender sender = new TaskSender(services, account, new TraceRecorder(arrivalNanos));
       List<TaskResult> results =
           sender.runOnWorkers(
               new TaskSender.Template(
@@ -82,6 +84,7 @@ public final class Combiner {
           arrivalNanos,
           account,
           combineResults(task, frames, results, account),
+          TaskTimes.ZERO,
           sender.createReport());
     } catch (RuntimeException | Error failure) {
       return worker.encodeFailure(task, arrivalNanos, account, failure);

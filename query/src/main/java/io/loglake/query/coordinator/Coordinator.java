@@ -15,6 +15,7 @@ import io.loglake.query.plan.StageEvaluator;
 import io.loglake.query.plan.StagePrinter;
 import io.loglake.query.routing.CombinerRouter;
 import io.loglake.query.routing.WorkerRouter;
+import io.loglake.query.trace.TraceLog;
 import io.loglake.query.worker.CostHistory;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.Worker;
@@ -57,7 +58,8 @@ public final class Coordinator implements PlanExecutor {
       SlackPolicy slack,
       LoadingCache<Integer, CostHistory> costsBySession,
       HedgeBudget scanHedges,
-      HedgeBudget lookupHedges) {}
+      HedgeBudget lookupHedges,
+      TraceLog traces) {}
 
   public Coordinator(
       Catalog catalog,
@@ -91,7 +93,8 @@ public final class Coordinator implements PlanExecutor {
                 .executor(Runnable::run)
                 .build(_ -> new CostHistory()),
             new HedgeBudget(),
-            new HedgeBudget());
+            new HedgeBudget(),
+            new TraceLog(System::nanoTime));
     this.maxQueryCount = maxQueryCount;
     scanAdmission = new QueryAdmission(maxQueryCount);
     lookupAdmission = new QueryAdmission(maxQueryCount);
@@ -111,6 +114,10 @@ public final class Coordinator implements PlanExecutor {
                 queryIds.stream()
                     .filter(services.runningAttemptIds()::contains)
                     .collect(Collectors.toSet()))));
+  }
+
+  public TraceLog getTraces() {
+    return services.traces();
   }
 
   public int getRunningQueryCount() {

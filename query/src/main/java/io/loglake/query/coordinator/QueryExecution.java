@@ -11,14 +11,18 @@ import io.loglake.engine.memory.QueryContext;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.Stage;
+import io.loglake.query.trace.NodeTimes;
+import io.loglake.query.trace.QueryTrace;
+import io.loglake.query.trace.TaskTrace;
+import io.loglake.query.trace.TraceRecorder;
 import io.loglake.query.worker.ConcatenatedStream;
 import io.loglake.query.worker.CostHistory;
-import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.QueryAccount;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,7 +30,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +66,10 @@ final class QueryExecution implements PlanExecutor.Execution {
   private final List<QueryAccount> attemptAccounts = new CopyOnWriteArrayList<>();
   private final Map<Long, ShardLayout> layoutByTable = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable ScanSize> firstScan = new AtomicReference<>();
-  private volatile Supplier<Protocol.TaskTime> slowestTask = () -> TaskSender.NO_TASK;
+  private final TraceRecorder traceRecorder = new TraceRecorder(startNanos);
+
+  /** Replaces the recorded tasks once the query has ended. */
+  private volatile @Nullable NodeTimes finalNodeTimes;
 
   /** Guards the following fields. The reader holds it for all of {@link #readBatch}. */
   private final ReentrantLock readLock = new ReentrantLock();
@@ -132,7 +138,6 @@ final class QueryExecution implements PlanExecutor.Execution {
     while (rows == null) {
       StageRunner attempt = new StageRunner(this, services);
       currentAttempt = attempt;
-      slowestTask = attempt::getSlowestTask;
       attemptAccounts.add(attempt.getAccount());
       var _ = cancellation.thenAccept(attempt.getAccount()::cancel);
       try {
@@ -202,6 +207,10 @@ final class QueryExecution implements PlanExecutor.Execution {
     return attemptAccounts.size() == MAX_ATTEMPT_COUNT;
   }
 
+  TraceRecorder getTraceRecorder() {
+    return traceRecorder;
+  }
+
   String getUserName() {
     return request.userName();
   }
@@ -261,8 +270,9 @@ final class QueryExecution implements PlanExecutor.Execution {
 
   @Override
   public String describeSlowestTask() {
-    Protocol.TaskTime task = slowestTask.get();
-    return "%s, %.1f ms".formatted(task.nodeId(), task.durationNanos() / 1e6);
+    return Objects.requireNonNullElseGet(
+            finalNodeTimes, () -> NodeTimes.summarizeTasks(traceRecorder.listTasks()))
+        .describeLastNode();
   }
 
   @Override
@@ -291,13 +301,37 @@ final class QueryExecution implements PlanExecutor.Execution {
     }
   }
 
+  private void publishTrace() {
+    List<TaskTrace> tasks = traceRecorder.takeTasks();
+    NodeTimes nodeTimes = NodeTimes.summarizeTasks(tasks);
+    finalNodeTimes = nodeTimes;
+    if (!isExhausted || tasks.isEmpty()) {
+      return;
+    }
+    ScanSize scan = firstScan.get();
+    QueryTrace.Kind scanKind =
+        getCount(QueryContext.Counter.PATH_FUNNEL) > 0
+            ? QueryTrace.Kind.FUNNEL
+            : QueryTrace.Kind.OTHER_SCAN;
+    services
+        .traces()
+        .addTrace(
+            new QueryTrace(
+                scan == null ? QueryTrace.Kind.LOOKUP : scanKind,
+                TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos),
+                TimeUnit.NANOSECONDS.toMicros(getCount(QueryContext.Counter.CPU_NANOS)),
+                scan == null ? 0 : scan.rowCount,
+                tasks.size(),
+                getCount(QueryContext.Counter.TASK_RETRIES),
+                nodeTimes));
+  }
+
   private void releaseResources() {
     if (isReleased) {
       return;
     }
     isReleased = true;
-    Protocol.TaskTime task = slowestTask.get();
-    slowestTask = () -> task;
+    publishTrace();
     if (currentAttempt != null) {
       currentAttempt.close();
       currentAttempt = null;

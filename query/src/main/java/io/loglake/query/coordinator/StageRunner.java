@@ -85,7 +85,7 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
 
     attemptId = Long.toHexString(ThreadLocalRandom.current().nextLong());
     account = new QueryAccount(query.createMemoryOwner(attemptId));
-    sender = new TaskSender(services, account);
+    sender = new TaskSender(services, account, query.getTraceRecorder());
     stagePermits = new Semaphore(computeMaxStageCount(), true);
     services.runningAttemptIds().add(attemptId);
   }
@@ -100,10 +100,6 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     stagePermits = parent.stagePermits;
     results.forEach(
         (stage, rows) -> resultsByStage.put(stage, CompletableFuture.completedFuture(rows)));
-  }
-
-  Protocol.TaskTime getSlowestTask() {
-    return sender.getSlowestTask();
   }
 
   QueryAccount getAccount() {

@@ -14,20 +14,19 @@ import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.value.RecordCodec;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.routing.CombinerRouter;
+import io.loglake.query.trace.TraceRecorder;
 import io.loglake.query.worker.CostHistory;
 import io.loglake.query.worker.FrameCompression;
 import io.loglake.query.worker.HeldOutputs;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.Protocol.TaskRequest;
 import io.loglake.query.worker.Protocol.TaskResponse;
-import io.loglake.query.worker.Protocol.TaskTime;
 import io.loglake.query.worker.QueryAccount;
 import io.loglake.query.worker.TaskOutput;
 import io.loglake.rpc.Coalescer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,8 +35,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -48,8 +45,6 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class TaskSender {
-  static final TaskTime NO_TASK = new TaskTime("none", 0);
-
   /** What a combiner receives in the replies of its workers, before compression. */
   static final int INLINE_BYTES_PER_GROUP = 8 << 20;
 
@@ -65,12 +60,13 @@ final class TaskSender {
 
   private final Coordinator.Services services;
   private final QueryAccount account;
-  private final AtomicReference<TaskTime> slowestTask = new AtomicReference<>(NO_TASK);
+  private final TraceRecorder trace;
 
   /** For each node that must release outputs, the other nodes that it passes the request on to. */
   private final Map<String, Set<String>> holdersByAddress = new ConcurrentHashMap<>();
 
   private volatile @Nullable String releasedQueryId;
+  private volatile boolean hasReply;
 
   /**
    * What the tasks of a stage have in common.
@@ -91,17 +87,14 @@ final class TaskSender {
     }
   }
 
-  TaskSender(Coordinator.Services services, QueryAccount account) {
+  TaskSender(Coordinator.Services services, QueryAccount account, TraceRecorder trace) {
     this.services = services;
+    this.trace = trace;
     this.account = account;
   }
 
-  TaskTime getSlowestTask() {
-    return Objects.requireNonNull(slowestTask.get());
-  }
-
   Protocol.GroupReport createReport() {
-    return new Protocol.GroupReport(getSlowestTask(), Set.copyOf(holdersByAddress.keySet()));
+    return new Protocol.GroupReport(trace.listTasks(), Set.copyOf(holdersByAddress.keySet()));
   }
 
   /**
@@ -329,7 +322,7 @@ final class TaskSender {
   private CompletableFuture<TaskResult> sendCoalescedTask(
       NodeInfo worker, Template template, List<Shard> shards, int inlineBytes) {
     if (template.request.isLookup()
-        || !getSlowestTask().equals(NO_TASK)
+        || hasReply
         || template.computeSizeBytes() > Coalescer.MAX_MESSAGE_BYTES
         || worker.nodeId().equals(services.router().getLocalNodeId())) {
       return sendTask(worker, template, shards, inlineBytes);
@@ -362,7 +355,7 @@ final class TaskSender {
                           message,
                           Duration.ofMillis(request.timeoutMillis()));
             });
-    return receiveResult(worker, List.of(), request, startNanos, call);
+    return receiveResult(worker, List.of(), template, startNanos, call);
   }
 
   private CompletableFuture<TaskResult> sendGroupTask(
@@ -378,7 +371,7 @@ final class TaskSender {
     return receiveResult(
         combiner,
         group.memberIds().stream().map(workers::get).filter(Objects::nonNull).toList(),
-        request,
+        template,
         startNanos,
         sendReserved(
             template,
@@ -421,18 +414,14 @@ final class TaskSender {
   private CompletableFuture<TaskResult> receiveResult(
       NodeInfo node,
       List<NodeInfo> members,
-      TaskRequest request,
+      Template template,
       long startNanos,
       CompletableFuture<byte[]> call) {
     CompletableFuture<TaskResult> result =
         call.handle(
             (reply, failure) -> {
               if (failure == null) {
-                return readReply(
-                    node,
-                    request.tableId(),
-                    ByteBuffer.wrap(reply),
-                    System.nanoTime() - startNanos);
+                return readReply(node, template, ByteBuffer.wrap(reply), startNanos);
               }
               LogLakeException cause = LogLakeException.from(failure);
               if (cause.getErrorCode() == ErrorCode.UNAVAILABLE) {
@@ -452,17 +441,17 @@ final class TaskSender {
     return result;
   }
 
-  private TaskResult readReply(NodeInfo node, long tableId, ByteBuffer reply, long durationNanos) {
+  private TaskResult readReply(
+      NodeInfo node, Template template, ByteBuffer reply, long startNanos) {
+    long replyNanos = System.nanoTime();
+    hasReply = true;
     account.addCount(QueryContext.Counter.EXCHANGE_BYTES, reply.remaining());
     TaskResponse response = Protocol.readValue(reply, TaskResponse.class);
-    services.router().getMonitor().recordResponse(node.nodeId(), tableId, response, durationNanos);
-    Protocol.GroupReport group =
-        Objects.requireNonNullElse(
-            response.group(),
-            new Protocol.GroupReport(new TaskTime(node.nodeId(), durationNanos), Set.of()));
-    slowestTask.accumulateAndGet(
-        group.slowestTask(),
-        BinaryOperator.maxBy(Comparator.comparingLong(TaskTime::durationNanos)));
+    services
+        .router()
+        .getMonitor()
+        .recordResponse(
+            node.nodeId(), template.request.tableId(), response, replyNanos - startNanos);
     for (QueryContext.Counter counter : QueryContext.Counter.values()) {
       account.addCount(counter, response.counts().get(counter.ordinal()));
     }
@@ -471,8 +460,18 @@ final class TaskSender {
     if (failure != null) {
       throw new LogLakeException(failure.errorCode(), failure.message());
     }
-    if (!response.outputs().isEmpty() || !group.holderAddresses().isEmpty()) {
-      addHolders(node.rpcAddress(), group.holderAddresses());
+    TraceRecorder.Call call =
+        new TraceRecorder.Call(
+            template.createdNanos, startNanos, replyNanos, response.durationNanos());
+    Protocol.GroupReport group = response.group();
+    if (group == null) {
+      trace.recordTask(node.nodeId(), call, response.times());
+    } else {
+      trace.recordGroup(call, group.tasks());
+    }
+    Set<String> holders = group == null ? Set.of() : group.holderAddresses();
+    if (!response.outputs().isEmpty() || !holders.isEmpty()) {
+      addHolders(node.rpcAddress(), holders);
     }
     List<Batch> rows = Protocol.readRows(reply);
     account.reserveMemory(Protocol.computeSizeBytes(rows));

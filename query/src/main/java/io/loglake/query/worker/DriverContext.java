@@ -173,7 +173,9 @@ final class DriverContext implements QueryContext, CpuAccount {
     Priority priority = getPriority();
     long bytes = batchBytes.get();
     scheduler.addSuspendedBytes(bytes);
+    account.getTimer().addDrivers(-1, 0);
     scheduler.acquirePermit(priority);
+    account.getTimer().addDrivers(1, 0);
     scheduler.removeSuspendedBytes(bytes);
     sliceStartNanos = System.nanoTime();
     hasPermit = true;
@@ -269,12 +271,15 @@ final class DriverContext implements QueryContext, CpuAccount {
   private <T> T suspend(boolean waitsForIo, long suspendedBytes, Supplier<T> wait) {
     Priority priority = getPriority();
     scheduler.addIoWaiters(priority, waitsForIo ? 1 : 0);
+    account.getTimer().addDrivers(-1, waitsForIo ? 1 : 0);
     scheduler.releaseCore();
     try {
       return wait.get();
     } finally {
       scheduler.addIoWaiters(priority, waitsForIo ? -1 : 0);
+      account.getTimer().addDrivers(0, waitsForIo ? -1 : 0);
       scheduler.acquireCore(getQueuePriority());
+      account.getTimer().addDrivers(1, 0);
       scheduler.removeSuspendedBytes(suspendedBytes);
       sliceStartNanos = System.nanoTime();
     }

@@ -14,6 +14,8 @@ import io.loglake.engine.value.RecordCodec;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.plan.Fragment;
 import io.loglake.query.plan.Ranking;
+import io.loglake.query.trace.TaskTimes;
+import io.loglake.query.trace.TaskTrace;
 import io.loglake.rpc.RpcMethod;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -29,10 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Protocol {
   /** Frames: the {@code Fragment}, then the rows of each of {@link TaskRequest#inputs}. */
-  public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task.v7", false).withRelay();
+  public static final RpcMethod RUN_TASK = new RpcMethod("query.run_task.v8", false).withRelay();
 
   /** A {@link GroupTaskRequest} for a combiner. Frames and reply are those of {@link #RUN_TASK}. */
-  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task.v6", false);
+  public static final RpcMethod RUN_GROUP_TASK = new RpcMethod("query.run_group_task.v7", false);
 
   /** A {@link SelectRequest} and a frame of group keys. The reply is a frame of rows. */
   public static final RpcMethod SELECT_GROUPS =
@@ -158,6 +160,7 @@ public final class Protocol {
    *     memory
    * @param durationNanos the time from the arrival of the request to this reply
    * @param excessNanos see {@link QueryAccount#getExcessNanos}
+   * @param times those of the task until its output was readable; zero from a combiner
    * @param group present in the reply of a combiner
    */
   public record TaskResponse(
@@ -168,13 +171,14 @@ public final class Protocol {
       Set<Long> warmStandbyIds,
       long durationNanos,
       long excessNanos,
+      TaskTimes times,
       @Nullable GroupReport group) {}
 
-  /** {@code holderAddresses} are the workers that may hold outputs, those of failed tasks too. */
-  public record GroupReport(TaskTime slowestTask, Set<String> holderAddresses) {}
-
-  /** The time from sending a task to its reply. */
-  public record TaskTime(String nodeId, long durationNanos) {}
+  /**
+   * @param tasks the workers' tasks, timed from the arrival of the request at the combiner
+   * @param holderAddresses the workers that may hold outputs, those of failed tasks too
+   */
+  public record GroupReport(List<TaskTrace> tasks, Set<String> holderAddresses) {}
 
   /** An error of the task itself; a failed call instead means that the worker is unreachable. */
   public record Failure(ErrorCode errorCode, String message) {}

@@ -8,6 +8,7 @@ import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.memory.SpillFile;
 import io.loglake.engine.memory.Spiller;
+import io.loglake.query.trace.TaskTimer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -29,6 +30,7 @@ public final class QueryAccount implements QueryContext, Spiller, AutoCloseable 
   private final CompletableFuture<LogLakeException> cancellation = new CompletableFuture<>();
 
   private final AtomicLong excessNanos = new AtomicLong();
+  private final TaskTimer timer = new TaskTimer(System::nanoTime);
 
   private long reservedBytes;
   private boolean isClosed;
@@ -53,6 +55,10 @@ public final class QueryAccount implements QueryContext, Spiller, AutoCloseable 
     this(
         pool.createQueryOwner(
             UUID.randomUUID().toString(), MemoryPool.Priority.SCAN, Long.MAX_VALUE));
+  }
+
+  TaskTimer getTimer() {
+    return timer;
   }
 
   public MemoryPool.Owner getMemoryOwner() {

@@ -147,6 +147,7 @@ final class Task implements AutoCloseable {
                 request.shards(), fragment, request.isLookup(), resources.policy()),
             driverCount,
             new StepRunner(work));
+    account.getTimer().markStarted();
     queue.start();
     account.addCancelAction(queue::cancelSteps);
   }
@@ -167,6 +168,7 @@ final class Task implements AutoCloseable {
 
   /** Cancels the task if {@code action} fails, and returns how long it held a core. */
   private long runAction(DriverContext context, int shardCount, Runnable action) {
+    account.getTimer().addDrivers(1, 0);
     try {
       action.run();
     } catch (RuntimeException | Error failure) {
@@ -177,6 +179,7 @@ final class Task implements AutoCloseable {
       account.cancel(cause);
     }
     context.finishSlice();
+    account.getTimer().addDrivers(-1, 0);
     long busyNanos = context.takeBusyNanos();
     resources
         .loadByTable()

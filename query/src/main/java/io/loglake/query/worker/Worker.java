@@ -9,6 +9,8 @@ import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.engine.memory.MemoryPool;
+import io.loglake.engine.memory.QueryContext.Counter;
+import io.loglake.query.trace.TaskTimes;
 import io.loglake.query.worker.Protocol.TaskRequest;
 import io.loglake.query.worker.Protocol.TaskResponse;
 import io.loglake.rpc.Coalescer;
@@ -227,8 +229,10 @@ public final class Worker implements AutoCloseable {
       finishedScanCount.incrementAndGet();
       ownership.recordScan(task.getRequest().tableId(), task.getRequest().shards());
     }
+    QueryAccount account = task.getAccount();
+    TaskTimes times = account.getTimer().measureTimes(account.getCount(Counter.CPU_NANOS));
     TaskOutput output =
-        outputs.publishBuffer(task.getRequest(), task.getAccount(), task.getOutput(), isComplete);
+        outputs.publishBuffer(task.getRequest(), account, task.getOutput(), isComplete);
     boolean canDefer =
         isComplete
             && !task.getRequest().isLookup()
@@ -236,7 +240,7 @@ public final class Worker implements AutoCloseable {
     // The header is encoded after the delay, so that its load is current and the delay does not
     // count as round-trip time.
     return CompletableFuture.supplyAsync(
-        () -> encodeResponse(task.getRequest(), arrivalNanos, task.getAccount(), output, null),
+        () -> encodeResponse(task.getRequest(), arrivalNanos, account, output, times, null),
         coalescer.createExecutor(canDefer ? computeReplyDelayNanos(arrivalNanos) : 0));
   }
 
@@ -251,6 +255,7 @@ public final class Worker implements AutoCloseable {
       long arrivalNanos,
       QueryAccount account,
       TaskOutput output,
+      TaskTimes times,
       Protocol.@Nullable GroupReport group) {
     return Protocol.encodeMessage(
         new TaskResponse(
@@ -261,6 +266,7 @@ public final class Worker implements AutoCloseable {
             ownership.getWarmStandbyIds(request.tableId()),
             System.nanoTime() - arrivalNanos,
             account.getExcessNanos(),
+            times,
             group),
         output.encodeFrames());
   }
@@ -279,6 +285,7 @@ public final class Worker implements AutoCloseable {
             ownership.getWarmStandbyIds(request.tableId()),
             System.nanoTime() - arrivalNanos,
             account.getExcessNanos(),
+            TaskTimes.ZERO,
             null),
         List.of());
   }

@@ -11,6 +11,7 @@ import io.loglake.core.cluster.Role;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Shard;
 import io.loglake.query.layout.ShardLayout;
+import io.loglake.query.trace.TaskTimes;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.WorkerLoad;
 import java.util.ArrayList;
@@ -269,7 +270,8 @@ class RoutingTest {
     monitor.recordResponse(
         nodeId,
         TABLE_ID,
-        new Protocol.TaskResponse(null, List.of(), List.of(), load, warmIds, SECOND_NANOS, 0, null),
+        new Protocol.TaskResponse(
+            null, List.of(), List.of(), load, warmIds, SECOND_NANOS, 0, TaskTimes.ZERO, null),
         SECOND_NANOS + roundTripNanos);
   }
 
