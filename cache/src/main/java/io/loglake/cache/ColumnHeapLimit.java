@@ -2,6 +2,7 @@ package io.loglake.cache;
 
 import io.loglake.cache.block.BlockGroup;
 import io.loglake.cache.segment.Segment;
+import io.loglake.cache.shard.TableCache;
 import java.util.Collection;
 import java.util.function.ToLongFunction;
 

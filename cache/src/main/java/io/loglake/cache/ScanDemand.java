@@ -6,6 +6,7 @@ import io.loglake.cache.derived.DerivedColumns;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.cache.shard.FileSet;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSnapshot;

@@ -8,14 +8,18 @@ import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.checkpoint.CacheCheckpointer;
 import io.loglake.cache.dictionary.DictionaryBudget;
+import io.loglake.cache.segment.KeyOrdinalBudget;
+import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.cache.segment.SegmentTable;
 import io.loglake.cache.shard.FileSet;
 import io.loglake.cache.shard.IndexSources;
 import io.loglake.cache.shard.KeySegments;
 import io.loglake.cache.shard.ReplacementBudget;
 import io.loglake.cache.shard.ShardCache;
 import io.loglake.cache.shard.ShardMaintenance;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.cache.shard.ValueSegments;
 import io.loglake.cache.source.FileReaders;
 import io.loglake.core.BackgroundThreads;
@@ -76,23 +80,23 @@ public final class SegmentCache implements AutoCloseable {
   private static final double AUTO_DISK_SHARE = 1 / 3.0;
   private static final double MAX_DISK_SHARE = 0.8;
 
-  final BlockCache blocks;
-  final FileReaders readers;
-  final SegmentLoader loader;
-  final KeySegments keySegments;
-  final ValueSegments valueSegments;
-  final Semaphore largeBuildPermits;
-  final ReplacementBudget replacementBudget;
-  final IndexSources indexSources;
+  private final BlockCache blocks;
+  private final FileReaders readers;
+  private final SegmentLoader loader;
+  private final KeySegments keySegments;
+  private final ValueSegments valueSegments;
+  private final Semaphore largeBuildPermits;
+  private final ReplacementBudget replacementBudget;
+  private final IndexSources indexSources;
 
   /** The rows that standby shards may still load; negative after a large segment. */
-  final AtomicLong standbyRowBudget = new AtomicLong();
+  private final AtomicLong standbyRowBudget = new AtomicLong();
 
-  final DictionaryBudget dictionaryBudget;
-  final Clock clock;
-  final int segmentRows;
-  final Cache<ShardCache, KeyOrdinals> keyOrdinals;
-  final KeyOrdinalBudget keyOrdinalBudget;
+  private final DictionaryBudget dictionaryBudget;
+  private final Clock clock;
+  private final int segmentRows;
+  private final Cache<ShardCache, KeyOrdinals> keyOrdinals;
+  private final KeyOrdinalBudget keyOrdinalBudget;
   private final Map<Long, TableCache> tables = new ConcurrentHashMap<>();
   private final ScheduledExecutorService scheduler;
   private final ExecutorService maintenanceThreads;
@@ -111,7 +115,7 @@ public final class SegmentCache implements AutoCloseable {
   private final long standbyRowsPerHousekeeping;
   private final long erasureIntervalMillis;
   private long lastErasureMillis;
-  volatile long firstRetainedSnapshotId;
+  private volatile long firstRetainedSnapshotId;
   private long roundCount;
   private volatile int backgroundSlowdown = 1;
 
@@ -191,7 +195,21 @@ public final class SegmentCache implements AutoCloseable {
         tables.computeIfAbsent(
             snapshot.getDefinition().tableId(),
             _ -> {
-              TableCache created = new TableCache(this, snapshot);
+              TableCache created =
+                  new TableCache(
+                      new SegmentTable.SegmentResources(
+                          blocks, readers, loader, dictionaryBudget, clock, segmentRows),
+                      new TableCache.ShardResources(
+                          keySegments,
+                          valueSegments,
+                          largeBuildPermits,
+                          replacementBudget,
+                          indexSources,
+                          standbyRowBudget,
+                          keyOrdinals,
+                          keyOrdinalBudget),
+                      snapshot,
+                      firstRetainedSnapshotId);
               checkpointer.restoreTable(created);
               return created;
             });
@@ -214,9 +232,8 @@ public final class SegmentCache implements AutoCloseable {
       case APPEND -> prefetchFiles(table, change.addedFiles());
       case COMPACT -> table.addCompaction(change);
       case DROP -> {
-        table.ownedShards = Set.of();
-        table.standbyShards = Set.of();
-        table.shards.values().forEach(shard -> shard.setLastQueryMillis(0));
+        table.setOwnedShards(Set.of(), Set.of());
+        table.getShards().values().forEach(shard -> shard.setLastQueryMillis(0));
       }
       default -> {}
     }
@@ -225,8 +242,7 @@ public final class SegmentCache implements AutoCloseable {
   /** Sets the shards of one table that this node keeps warm. Does not block. */
   public void setOwnedShards(TableSnapshot latest, List<Shard> owned, List<Shard> standby) {
     TableCache table = getTable(latest);
-    table.ownedShards = Set.copyOf(owned);
-    table.standbyShards = Set.copyOf(standby);
+    table.setOwnedShards(Set.copyOf(owned), Set.copyOf(standby));
     owned.forEach(table::getShard);
     standby.forEach(table::getShard);
   }
@@ -255,8 +271,8 @@ public final class SegmentCache implements AutoCloseable {
     columnHeapLimit.dropExcessColumns(tables.values());
     for (TableCache table : tables.values()) {
       table.expireCompactions();
-      table.columnUsage.updateRareColumns(clock.millis());
-      for (ShardCache shard : table.shards.values()) {
+      table.getColumnUsage().updateRareColumns(clock.millis());
+      for (ShardCache shard : table.getShards().values()) {
         if (shard.tryStartMaintenance()) {
           rounds.add(
               CompletableFuture.runAsync(
@@ -301,8 +317,8 @@ public final class SegmentCache implements AutoCloseable {
     return tables.values().stream()
         .allMatch(
             table -> {
-              List<Column> columns = table.columnUsage.getColumnsInUse(clock.millis());
-              return table.ownedShards.stream()
+              List<Column> columns = table.getColumnUsage().getColumnsInUse(clock.millis());
+              return table.getOwnedShards().stream()
                   .allMatch(shard -> table.getShard(shard).getWarmColumns().containsAll(columns));
             });
   }
@@ -314,7 +330,7 @@ public final class SegmentCache implements AutoCloseable {
             Collectors.toMap(
                 Map.Entry::getKey,
                 entry ->
-                    entry.getValue().columnUsage.getLocalColumnsInUse(clock.millis()).stream()
+                    entry.getValue().getColumnUsage().getLocalColumnsInUse(clock.millis()).stream()
                         .map(Column::fieldId)
                         .toList()));
   }
@@ -326,15 +342,17 @@ public final class SegmentCache implements AutoCloseable {
   public void addColumnsInUse(Map<Long, List<Integer>> fieldIdsByTable) {
     tables.forEach(
         (tableId, table) ->
-            table.columnUsage.addSharedColumns(
-                table.getSchema().columns().stream()
-                    .filter(
-                        column ->
-                            fieldIdsByTable
-                                .getOrDefault(tableId, List.of())
-                                .contains(column.fieldId()))
-                    .toList(),
-                clock.millis()));
+            table
+                .getColumnUsage()
+                .addSharedColumns(
+                    table.getSchema().columns().stream()
+                        .filter(
+                            column ->
+                                fieldIdsByTable
+                                    .getOrDefault(tableId, List.of())
+                                    .contains(column.fieldId()))
+                        .toList(),
+                    clock.millis()));
   }
 
   /** Returns, by table id, the shares of the memory tier that the owned shards need. */
@@ -343,7 +361,7 @@ public final class SegmentCache implements AutoCloseable {
         Maps.transformValues(
             tables,
             table ->
-                table.ownedShards.stream()
+                table.getOwnedShards().stream()
                     .mapToDouble(
                         shard ->
                             (double) table.getShard(shard).measureSizeBytes()
@@ -401,9 +419,9 @@ public final class SegmentCache implements AutoCloseable {
     tables.forEach(
         (tableId, table) -> {
           // A scan that has just started may not have opened its shard yet.
-          if (clock.millis() - table.lastLeaseMillis > NEW_SHARD_MILLIS
-              && table.shards.isEmpty()
-              && table.columnUsage.getColumnsInUse(clock.millis()).isEmpty()) {
+          if (clock.millis() - table.getLastLeaseMillis() > NEW_SHARD_MILLIS
+              && table.getShards().isEmpty()
+              && table.getColumnUsage().getColumnsInUse(clock.millis()).isEmpty()) {
             tables.remove(tableId);
             table.closeDictionaries();
           }
@@ -414,12 +432,12 @@ public final class SegmentCache implements AutoCloseable {
     TableCache table = shard.getTable();
     long idleMillis = clock.millis() - shard.getLastQueryMillis();
     try {
-      if (table.ownedShards.contains(shard.getShard()) || shard.hasRecentQuery()) {
+      if (table.getOwnedShards().contains(shard.getShard()) || shard.hasRecentQuery()) {
         if (idleMillis < IDLE_SHARD_MILLIS
-            || !table.columnUsage.getColumnsInUse(clock.millis()).isEmpty()) {
+            || !table.getColumnUsage().getColumnsInUse(clock.millis()).isEmpty()) {
           new ShardMaintenance(shard).maintainActiveShard();
         }
-      } else if (table.standbyShards.contains(shard.getShard())) {
+      } else if (table.getStandbyShards().contains(shard.getShard())) {
         shard.setWarmColumns(List.of());
         if (!isHousekeepingDue) {
           return;
@@ -444,11 +462,11 @@ public final class SegmentCache implements AutoCloseable {
   }
 
   private void prefetchFiles(TableCache table, List<DataFile> files) {
-    List<Column> columns = table.columnUsage.getColumnsInUse(clock.millis());
+    List<Column> columns = table.getColumnUsage().getColumnsInUse(clock.millis());
     if (columns.isEmpty()) {
       return;
     }
-    for (Shard shard : table.ownedShards) {
+    for (Shard shard : table.getOwnedShards()) {
       for (FileSet set : table.getShard(shard).addFiles(files)) {
         for (Segment segment : set.getSegments()) {
           var _ =

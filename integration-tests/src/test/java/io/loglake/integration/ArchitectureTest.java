@@ -174,15 +174,12 @@ class ArchitectureTest {
 
   @Test
   void packagesHaveNoCycle() {
-    // A table's cache owns its shards and segments, which refer back to it.
-    DescribedPredicate<JavaClass> isInTableCache =
-        JavaClass.Predicates.resideInAnyPackage(
-            "io.loglake.cache", "io.loglake.cache.[checkpoint|segment|shard|source]");
+
     slices()
         .matching("io.loglake.(**)")
         .should()
         .beFreeOfCycles()
-        .ignoreDependency(isInTableCache, isInTableCache)
+
         // Values reserve memory, and memory is freed by spilling values.
         .ignoreDependency(SpillFile.class, BatchCodec.class)
         // The generated parser is a part of sql.parser.

@@ -1,8 +1,8 @@
 package io.loglake.scan;
 
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.dictionary.KeyOrder;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
@@ -136,7 +136,7 @@ final class CohortPath {
     for (Shard shard : task.shards) {
       ScanFilter rows = task.createFilter(shard);
       try (ScanTask.ShardReader reader = task.openShard(shard, columns)) {
-        KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view());
+        KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view().getShard());
         memory.reserve(ordinals.getLimit() / Byte.SIZE);
         CohortFilter filter = new CohortFilter(ordinals, isExcluded);
         for (SegmentReader segment : reader.segments()) {

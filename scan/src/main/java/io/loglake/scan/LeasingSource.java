@@ -1,7 +1,7 @@
 package io.loglake.scan;
 
-import io.loglake.cache.DictionaryLease;
-import io.loglake.cache.TableCache;
+import io.loglake.cache.segment.DictionaryLease;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.PlanSource;

@@ -2,8 +2,8 @@ package io.loglake.scan;
 
 import io.loglake.cache.CacheSettings;
 import io.loglake.cache.SegmentCache;
-import io.loglake.cache.TableCache;
 import io.loglake.cache.shard.IndexSources;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Setting;
 import io.loglake.core.storage.ObjectStore;

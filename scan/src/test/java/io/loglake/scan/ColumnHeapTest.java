@@ -2,7 +2,7 @@ package io.loglake.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.loglake.cache.TableCache;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;

@@ -1,13 +1,13 @@
 package io.loglake.scan;
 
 import com.sun.management.ThreadMXBean;
-import io.loglake.cache.BackgroundReadContext;
-import io.loglake.cache.DictionaryLease;
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
-import io.loglake.cache.TableCache;
 import io.loglake.cache.block.BlockCache;
+import io.loglake.cache.segment.BackgroundReadContext;
+import io.loglake.cache.segment.DictionaryLease;
+import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.cache.segment.Segment;
+import io.loglake.cache.segment.SegmentReader;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -146,8 +146,7 @@ public final class ColumnLoadBenchmark {
     long startAllocatedBytes = THREADS.getTotalThreadAllocatedBytes();
     long startNanos = getCpuNanos();
     try (DictionaryLease dictionaries = getTableCache().leaseDictionaries()) {
-      KeyOrdinals ordinals =
-          dictionaries.getKeyOrdinals(getTableCache().getView(table.getSnapshot(), SHARD));
+      KeyOrdinals ordinals = dictionaries.getKeyOrdinals(SHARD);
       for (Segment segment : segments) {
         try (SegmentReader reader =
             new SegmentReader(segment, columns, new BackgroundReadContext(dictionaries), _ -> {})) {

@@ -2,15 +2,15 @@ package io.loglake.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.loglake.cache.ReadContext;
-import io.loglake.cache.SegmentReader;
-import io.loglake.cache.TableCache;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.derived.Derivation;
+import io.loglake.cache.segment.ReadContext;
 import io.loglake.cache.segment.Segment;
+import io.loglake.cache.segment.SegmentReader;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;

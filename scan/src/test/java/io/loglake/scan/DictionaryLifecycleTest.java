@@ -2,11 +2,11 @@ package io.loglake.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.loglake.cache.BackgroundReadContext;
-import io.loglake.cache.DictionaryLease;
-import io.loglake.cache.SegmentReader;
-import io.loglake.cache.TableCache;
 import io.loglake.cache.column.FixedColumn;
+import io.loglake.cache.segment.BackgroundReadContext;
+import io.loglake.cache.segment.DictionaryLease;
+import io.loglake.cache.segment.SegmentReader;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;

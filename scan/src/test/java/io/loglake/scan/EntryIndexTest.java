@@ -2,8 +2,8 @@ package io.loglake.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.FixedColumn;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;

@@ -1,9 +1,9 @@
 package io.loglake.scan;
 
 import com.sun.management.ThreadMXBean;
-import io.loglake.cache.DictionaryLease;
-import io.loglake.cache.SegmentReader;
-import io.loglake.cache.TableCache;
+import io.loglake.cache.segment.DictionaryLease;
+import io.loglake.cache.segment.SegmentReader;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.loglake.cache.DictionaryLease;
-import io.loglake.cache.ReadContext;
-import io.loglake.cache.SegmentReader;
-import io.loglake.cache.TableCache;
+import io.loglake.cache.segment.DictionaryLease;
+import io.loglake.cache.segment.ReadContext;
+import io.loglake.cache.segment.SegmentReader;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;

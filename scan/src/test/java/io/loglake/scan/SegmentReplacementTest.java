@@ -2,10 +2,10 @@ package io.loglake.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.loglake.cache.ShardView;
-import io.loglake.cache.TableCache;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.cache.shard.ShardView;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Shard;

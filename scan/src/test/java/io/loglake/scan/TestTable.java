@@ -1,7 +1,7 @@
 package io.loglake.scan;
 
-import io.loglake.cache.BackgroundReadContext;
-import io.loglake.cache.ReadContext;
+import io.loglake.cache.segment.BackgroundReadContext;
+import io.loglake.cache.segment.ReadContext;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;

@@ -1,10 +1,10 @@
 package io.loglake.cache.checkpoint;
 
-import io.loglake.cache.TableCache;
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.StoredBlock;
 import io.loglake.cache.segment.Segment;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.core.table.Column;
 import java.nio.file.Path;
 import java.time.Clock;

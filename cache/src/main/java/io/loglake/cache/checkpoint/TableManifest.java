@@ -1,8 +1,6 @@
 package io.loglake.cache.checkpoint;
 
 import com.google.common.collect.Iterables;
-import io.loglake.cache.DictionaryLease;
-import io.loglake.cache.TableCache;
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.block.BlockKey.Structure;
 import io.loglake.cache.block.StoredBlock;
@@ -10,9 +8,11 @@ import io.loglake.cache.column.ColumnCodec;
 import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.dictionary.StoredDictionary;
 import io.loglake.cache.dictionary.ValueDictionary;
+import io.loglake.cache.segment.DictionaryLease;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.shard.FileSet;
 import io.loglake.cache.shard.ShardCache;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;

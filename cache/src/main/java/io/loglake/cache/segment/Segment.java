@@ -1,6 +1,5 @@
 package io.loglake.cache.segment;
 
-import io.loglake.cache.TableCache;
 import io.loglake.cache.block.BlockGroup;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.BlockKey.Structure;
@@ -53,7 +52,7 @@ public final class Segment {
 
   private static final int REQUEST_COST_BYTES = 64 << 10;
 
-  final TableCache table;
+  final SegmentTable table;
   final Shard shard;
   final List<DataFile> files;
   final int partIndex;
@@ -89,7 +88,7 @@ public final class Segment {
   private volatile double fetchCostFactor;
 
   public Segment(
-      TableCache table,
+      SegmentTable table,
       Shard shard,
       List<DataFile> files,
       int partIndex,
@@ -162,7 +161,7 @@ public final class Segment {
     return shard;
   }
 
-  public TableCache getTable() {
+  public SegmentTable getTable() {
     return table;
   }
 

@@ -2,8 +2,6 @@ package io.loglake.cache.segment;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import io.loglake.cache.SegmentReader;
-import io.loglake.cache.TableCache;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.BlockKey.Structure;
@@ -18,12 +16,8 @@ import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.derived.DerivationFailedException;
 import io.loglake.cache.order.RowOrder;
-import io.loglake.cache.shard.FileSet;
 import io.loglake.cache.source.FileReaders;
 import io.loglake.cache.source.PageDecoder;
-import io.loglake.cache.source.PageWindows;
-import io.loglake.cache.source.SourceRows;
-import io.loglake.cache.source.WideColumns;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
@@ -67,7 +61,7 @@ public final class SegmentBuilder {
   private static final long MAX_GROUP_BYTES = 8 << 20;
 
   private final Segment segment;
-  private final TableCache table;
+  private final SegmentTable table;
   private final TableSchema schema;
   private final Map<BlockKey, Block> blocks;
   private final float score;
@@ -407,7 +401,7 @@ public final class SegmentBuilder {
   /** Returns the shard's pages if the segment is a part of a file with wide rows, or else none. */
   private List<RowRange> findWidePages() {
     DataFile file = segment.files.getFirst();
-    return segment.partCount > 1 && FileSet.computeRowWeight(file) > 1
+    return segment.partCount > 1 && RowWeights.computeRowWeight(file) > 1
         ? Futures.await(SourceRows.findPages(segment, file))
         : List.of();
   }
@@ -418,7 +412,7 @@ public final class SegmentBuilder {
     return keys == null
         ? reader.findRowsByPageTimes(
             segment.shard.buckets(), segment.shard::overlapsTimes, priority)
-        : SourceRows.uniteRows(
+        : FileReaders.uniteRows(
             IntStream.range(0, keys.size())
                 .mapToObj(position -> reader.findKeyRows(keys, position, TimeRange.ALL, priority))
                 .toList());

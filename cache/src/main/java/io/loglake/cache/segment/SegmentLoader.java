@@ -1,12 +1,8 @@
 package io.loglake.cache.segment;
 
 import com.google.common.collect.ComparisonChain;
-import io.loglake.cache.ReadContext;
-import io.loglake.cache.SegmentReader;
-import io.loglake.cache.TableCache;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey;
-import io.loglake.cache.shard.FileSet;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.CpuAccount;
 import io.loglake.core.cluster.NodeContext;
@@ -306,7 +302,7 @@ public final class SegmentLoader implements AutoCloseable {
 
   /** While the cache fills, one request fetches what the other scans of the shard will need. */
   private static List<Column> addSharedColumns(Segment segment, List<Column> columns) {
-    TableCache table = segment.table;
+    SegmentTable table = segment.table;
     return !segment.isPartial()
             && table.getBlocks().hasFreeMemory()
             && segment.origin == null
@@ -345,7 +341,7 @@ public final class SegmentLoader implements AutoCloseable {
             ? SMALL_SEGMENT_ROWS
             : SMALL_COMPACTED_SEGMENT_ROWS;
     return segment.files.stream()
-        .allMatch(file -> segment.estimatedRowCount * FileSet.computeRowWeight(file) < rowLimit);
+        .allMatch(file -> segment.estimatedRowCount * RowWeights.computeRowWeight(file) < rowLimit);
   }
 
   /** Starts all threads now, as one that a scan started would inherit the scan's low priority. */

@@ -1,2 +1,2 @@
-/** Builds the blocks of a segment, on loader threads and within a heap budget. */
+/** Reads the blocks of one segment, and builds missing ones within a heap budget. */
 package io.loglake.cache.segment;

@@ -1,6 +1,6 @@
 package io.loglake.cache.shard;
 
-import io.loglake.cache.TableCache;
+import io.loglake.cache.segment.RowWeights;
 import io.loglake.cache.segment.Segment;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -17,15 +17,6 @@ import java.util.stream.IntStream;
  * Files whose rows in one shard are cached together: one segment, or the parts of one large file.
  */
 public final class FileSet {
-  /**
-   * A segment is built one column at a time on the heap, so a column wider than this limits its
-   * rows.
-   */
-  private static final int WIDE_COLUMN_BYTES = 256;
-
-  private static final int WIDE_COLUMN_BYTES_PER_WEIGHT = 32;
-
-  private static final long MIN_WIDE_RUN_FILE_BYTES = 1 << 30;
 
   /** Bounds the heap of a sort, which is largest if all rows have one bucket key. */
   private static final long MAX_SORT_BYTES_PER_ROW = 100;
@@ -113,7 +104,8 @@ public final class FileSet {
         (long) (sortShare * table.getSegmentRows()),
         rowCount
             * Math.max(
-                computeRowWeight(file), file.sizeBytes() / Math.max(1, file.rowCount()) / 48));
+                RowWeights.computeRowWeight(file),
+                file.sizeBytes() / Math.max(1, file.rowCount()) / 48));
   }
 
   /**
@@ -124,22 +116,6 @@ public final class FileSet {
   static boolean shouldSeparateDays(long weight, long maxMillis, long otherMaxMillis) {
     return weight >= MIN_DAILY_SEGMENT_ROWS
         && Math.floorDiv(maxMillis, DAY_MILLIS) != Math.floorDiv(otherMaxMillis, DAY_MILLIS);
-  }
-
-  /** Returns how many ordinary rows take as much heap to decode as one row of {@code file}. */
-  public static int computeRowWeight(DataFile file) {
-    return file.widestColumnBytes() > WIDE_COLUMN_BYTES
-        ? file.widestColumnBytes() / WIDE_COLUMN_BYTES_PER_WEIGHT
-        : 1;
-  }
-
-  /**
-   * Returns whether a few adjacent rows of {@code file} may hold over 32 MiB of text although its
-   * width says less. The width is then 32 times the mean.
-   */
-  public static boolean mayHaveWideRun(DataFile file) {
-    return computeRowWeight(file) > 1
-        && file.widestColumnBytes() * file.rowCount() > MIN_WIDE_RUN_FILE_BYTES;
   }
 
   private static long estimateRowCount(DataFile file, Shard shard) {

@@ -2,7 +2,6 @@ package io.loglake.cache.shard;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.loglake.cache.ShardView;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.segment.Segment;
 import io.loglake.core.table.Shard;

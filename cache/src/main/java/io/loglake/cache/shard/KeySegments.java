@@ -2,14 +2,15 @@ package io.loglake.cache.shard;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.loglake.cache.KeySearch;
-import io.loglake.cache.ReadContext;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.segment.KeySearch;
+import io.loglake.cache.segment.ReadContext;
+import io.loglake.cache.segment.RowWeights;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
@@ -211,11 +212,11 @@ public final class KeySegments {
             file.buckets().contains(bucket)
                 ? file.hotBucketRowCounts()
                         .getOrDefault(bucket, file.rowCount() / file.buckets().getBucketCount())
-                    * FileSet.computeRowWeight(file)
+                    * RowWeights.computeRowWeight(file)
                 : 0;
       }
     }
     return rowCount > SegmentLoader.SMALL_SEGMENT_ROWS
-        || set.files.stream().anyMatch(FileSet::mayHaveWideRun);
+        || set.files.stream().anyMatch(RowWeights::mayHaveWideRun);
   }
 }

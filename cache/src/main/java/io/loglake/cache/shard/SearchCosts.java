@@ -1,10 +1,10 @@
 package io.loglake.cache.shard;
 
-import io.loglake.cache.TableCache;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.cache.segment.SegmentTable;
 import io.loglake.cache.shard.ValueSegments.Request;
 import io.loglake.cache.shard.ValueSegments.Scan;
 import io.loglake.cache.source.FileReaders;
@@ -113,7 +113,7 @@ final class SearchCosts {
    */
   private static void recordRareSearch(FileSet set, Matches matches, Column column, Shard shard) {
     Segment segment = set.segments.getFirst();
-    TableCache table = segment.getTable();
+    SegmentTable table = segment.getTable();
     PageFilters.Name name = new PageFilters.Name(column.fieldId());
     long searchedBytes =
         matches.parts().stream().mapToLong(part -> part.getSearchedPages().sizeBytes()).sum();
@@ -151,7 +151,7 @@ final class SearchCosts {
 
   /** Returns the stored columns that a load of {@code columns} fetches. */
   static List<Column> listFetchedColumns(FileSet set, List<Column> columns) {
-    TableCache table = set.segments.getFirst().getTable();
+    SegmentTable table = set.segments.getFirst().getTable();
     TableSchema schema = table.getSchema();
     return table
         .getDerivedColumns()
@@ -181,7 +181,7 @@ final class SearchCosts {
       return;
     }
     for (Segment segment : set.segments) {
-      TableCache table = segment.getTable();
+      SegmentTable table = segment.getTable();
       var _ =
           table
               .getLoader()
@@ -204,7 +204,7 @@ final class SearchCosts {
     }
   }
 
-  static boolean isPartitionColumn(TableCache table, Column column) {
+  static boolean isPartitionColumn(SegmentTable table, Column column) {
     return table.getSchema().partitionFieldIds().contains(column.fieldId());
   }
 }

@@ -1,8 +1,6 @@
 package io.loglake.cache.shard;
 
 import com.google.common.collect.Sets;
-import io.loglake.cache.ShardView;
-import io.loglake.cache.TableCache;
 import io.loglake.cache.segment.Segment;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -65,7 +63,7 @@ public final class ShardCache {
   private final Map<ViewKey, ShardView> views = new ConcurrentHashMap<>();
 
   private CompactedCover compactedCover = CompactedCover.EMPTY;
-  private final ScanHorizon horizon = new ScanHorizon();
+  private final ScannedTimeRange scannedTimes = new ScannedTimeRange();
 
   private record ViewKey(long version, boolean allowsReplacedFiles) {}
 
@@ -138,21 +136,21 @@ public final class ShardCache {
 
   /** Notes that a scan, not a lookup, reads {@code times}. */
   public void recordScan(TimeRange times) {
-    horizon.recordScan(times.minMillis());
+    scannedTimes.recordScan(times.minMillis());
   }
 
   /**
    * Returns the times that recent scans of the table on this node have read, if there were several.
    */
   Optional<TimeRange> findScannedTimes() {
-    long horizonMillis =
+    long startMillis =
         table.getShards().values().stream()
-            .mapToLong(other -> other.horizon.getHorizonMillis())
+            .mapToLong(other -> other.scannedTimes.getStartMillis())
             .min()
-            .orElse(ScanHorizon.UNKNOWN);
-    return horizonMillis == ScanHorizon.UNKNOWN
+            .orElse(ScannedTimeRange.UNKNOWN);
+    return startMillis == ScannedTimeRange.UNKNOWN
         ? Optional.empty()
-        : Optional.of(new TimeRange(horizonMillis, Long.MAX_VALUE));
+        : Optional.of(new TimeRange(startMillis, Long.MAX_VALUE));
   }
 
   /**

@@ -1,15 +1,13 @@
 package io.loglake.cache.shard;
 
-import io.loglake.cache.BackgroundReadContext;
-import io.loglake.cache.DictionaryLease;
-import io.loglake.cache.ReadContext;
-import io.loglake.cache.SegmentReader;
-import io.loglake.cache.ShardView;
-import io.loglake.cache.TableCache;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey.Structure;
+import io.loglake.cache.segment.BackgroundReadContext;
+import io.loglake.cache.segment.DictionaryLease;
+import io.loglake.cache.segment.ReadContext;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore.ReadPriority;

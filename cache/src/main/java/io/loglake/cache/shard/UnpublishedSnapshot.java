@@ -1,6 +1,5 @@
 package io.loglake.cache.shard;
 
-import io.loglake.cache.ShardView;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;

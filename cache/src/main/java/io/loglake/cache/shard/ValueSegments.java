@@ -4,13 +4,14 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
-import io.loglake.cache.ReadContext;
-import io.loglake.cache.SegmentReader;
-import io.loglake.cache.TableCache;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockCache;
+import io.loglake.cache.segment.ReadContext;
+import io.loglake.cache.segment.RowWeights;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.cache.segment.SegmentReader;
+import io.loglake.cache.segment.SegmentTable;
 import io.loglake.cache.source.FileReaders;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
@@ -157,7 +158,7 @@ public final class ValueSegments {
         recentSearches.get(
             Map.entry(request.column, request.values),
             _ -> new ValueSearch(request.column, request.values));
-    TableCache table = sets.getFirst().segments.getFirst().getTable();
+    SegmentTable table = sets.getFirst().segments.getFirst().getTable();
     int keyFieldId = table.getSchema().bucketFieldId();
     Supplier<List<Column>> columnsInUse =
         Suppliers.memoize(() -> table.getColumnUsage().getColumnsInUse(table.getClock().millis()));
@@ -242,7 +243,7 @@ public final class ValueSegments {
     List<MatchedRows> parts = new ArrayList<>();
     int keyFieldId = key.set.segments.getFirst().getTable().getSchema().bucketFieldId();
     long remainingCount =
-        key.set.files.stream().anyMatch(FileSet::mayHaveWideRun)
+        key.set.files.stream().anyMatch(RowWeights::mayHaveWideRun)
             ? Math.min(maxRowCount, MAX_WIDE_RUN_MATCH_COUNT)
             : maxRowCount;
     for (MatchedRows candidate : candidates) {

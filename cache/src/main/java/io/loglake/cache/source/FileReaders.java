@@ -15,6 +15,8 @@ import io.loglake.format.DataFileReader;
 import io.loglake.format.DictionaryCache;
 import io.loglake.format.RowRange;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +54,7 @@ public final class FileReaders {
   public FileReaders(ObjectStore store, long heapBytes) {
     this.heapBytes = heapBytes;
     dictionaries = new DictionaryCache(heapBytes);
-    this.store = store;
+    this.store = UnreadableFileException.wrapStore(store);
     openFiles =
         Caffeine.newBuilder()
             .maximumWeight(heapBytes)
@@ -159,7 +161,7 @@ public final class FileReaders {
   private static CompletableFuture<Void> fetchSlice(
       DataFileReader reader, List<BucketRange> slice, List<Column> columns, ReadPriority priority) {
     DataFile file = reader.getFile();
-    return SourceRows.uniteRows(
+    return uniteRows(
             slice.stream()
                 .map(buckets -> reader.findRows(buckets, TimeRange.ALL, INDEX_PRIORITY))
                 .toList())
@@ -173,5 +175,31 @@ public final class FileReaders {
                         : rows,
                     priority))
         .thenAccept(_ -> {});
+  }
+
+  /**
+   * Returns the rows that are in any of the results of {@code requests}, as ascending, disjoint
+   * ranges.
+   */
+  public static CompletableFuture<List<RowRange>> uniteRows(
+      List<CompletableFuture<List<RowRange>>> requests) {
+    return CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new))
+        .thenApply(
+            _ -> {
+              List<RowRange> union = new ArrayList<>();
+              for (RowRange range :
+                  requests.stream()
+                      .flatMap(request -> request.join().stream())
+                      .sorted(Comparator.comparingInt(RowRange::start))
+                      .toList()) {
+                if (!union.isEmpty() && range.start() <= union.getLast().end()) {
+                  RowRange last = union.removeLast();
+                  union.add(new RowRange(last.start(), Math.max(last.end(), range.end())));
+                } else {
+                  union.add(range);
+                }
+              }
+              return union;
+            });
   }
 }

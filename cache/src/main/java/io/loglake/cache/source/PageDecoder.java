@@ -40,7 +40,7 @@ public final class PageDecoder {
   }
 
   /** Returns a decoder of other {@code columns} of the same table. */
-  PageDecoder createDecoder(List<Column> columns) {
+  public PageDecoder createDecoder(List<Column> columns) {
     return new PageDecoder(derivedColumns, columns);
   }
 
@@ -78,7 +78,7 @@ public final class PageDecoder {
   }
 
   /** Overwrites and replaces the vectors of {@code unusedByColumn}, and so an earlier result. */
-  ColumnVector decodePage(
+  public ColumnVector decodePage(
       FetchedRows page, Column column, Map<Column, ColumnVector> unusedByColumn) {
     if (!DerivedColumns.isDerived(column)) {
       return unusedByColumn.compute(

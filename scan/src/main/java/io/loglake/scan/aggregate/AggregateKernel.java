@@ -1,7 +1,7 @@
 package io.loglake.scan.aggregate;
 
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.type.DataType;
@@ -172,7 +172,7 @@ final class AggregateKernel implements BatchStream {
       Shard shard = task.shards.get(shardIndex);
       ScanFilter filter = task.createFilter(shard);
       try (ShardReader reader = task.openShard(shard, columns)) {
-        KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view());
+        KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view().getShard());
         segmentCount = reader.segments().size();
 
         for (segmentIndex = 0; segmentIndex < segmentCount; segmentIndex++) {

@@ -5,10 +5,10 @@ import static io.loglake.core.ShortLists.anyMatch;
 import static io.loglake.core.ShortLists.mapList;
 import static io.loglake.core.ShortLists.sumLongs;
 
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.VectorParts;
 import io.loglake.cache.dictionary.ValueDictionary;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
@@ -247,7 +247,7 @@ public final class CoveringKernel {
   }
 
   private void addShard(CoveringScan scan, CoveringScan.Query query, ShardReader shard) {
-    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(shard.view());
+    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(shard.view().getShard());
     for (SegmentReader segment : shard.segments()) {
       task.context.checkCanceled();
       CoveringIndex index = CoveringIndex.open(segment, ordinals, indexedColumn, false);

@@ -1,8 +1,8 @@
 package io.loglake.scan.aggregate;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.Condition;
 import io.loglake.scan.filter.RunBoundaries;

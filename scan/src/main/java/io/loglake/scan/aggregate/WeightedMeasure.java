@@ -1,8 +1,8 @@
 package io.loglake.scan.aggregate;
 
 import com.google.common.collect.Lists;
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;

@@ -1,13 +1,13 @@
 package io.loglake.scan.covering;
 
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.dictionary.ValueDictionary;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.task.KernelDeclinedException;

@@ -1,7 +1,7 @@
 package io.loglake.scan.covering;
 
-import io.loglake.cache.KeyOrdinals;
 import io.loglake.cache.block.Prefetcher;
+import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TimeRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -1,9 +1,9 @@
 package io.loglake.scan.covering;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.TimeRange;
 import io.loglake.scan.filter.TimeSearch;
 

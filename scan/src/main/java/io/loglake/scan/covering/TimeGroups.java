@@ -1,11 +1,11 @@
 package io.loglake.scan.covering;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.CodeMatcher;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;

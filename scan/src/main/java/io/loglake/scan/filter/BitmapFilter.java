@@ -1,11 +1,11 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.SegmentReader;
 import java.lang.foreign.MemorySegment;
 
 /** The cached result of a filter: one bit per row and two per run. */

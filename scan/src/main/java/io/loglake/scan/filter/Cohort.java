@@ -1,6 +1,6 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.KeyOrdinals;
+import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.core.table.Shard;
 
 /** A set of bucket keys that a subquery has computed. */

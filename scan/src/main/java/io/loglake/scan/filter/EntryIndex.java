@@ -1,12 +1,12 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.PackedArray;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.SegmentReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
 

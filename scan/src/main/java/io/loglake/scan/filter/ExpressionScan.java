@@ -1,11 +1,11 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
-import io.loglake.cache.source.StreamedColumn;
+import io.loglake.cache.segment.SegmentReader;
+import io.loglake.cache.segment.StreamedColumn;
 import io.loglake.core.table.Column;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;

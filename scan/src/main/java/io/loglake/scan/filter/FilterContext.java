@@ -1,7 +1,7 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.DictionaryLease;
-import io.loglake.cache.TableCache;
+import io.loglake.cache.segment.DictionaryLease;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.engine.memory.QueryContext;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

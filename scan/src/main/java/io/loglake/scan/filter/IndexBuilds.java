@@ -2,9 +2,9 @@ package io.loglake.scan.filter;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.FluentIterable;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.RowRanges;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.engine.memory.MemoryAccount;

@@ -1,7 +1,7 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.KeySearch;
-import io.loglake.cache.SegmentReader;
+import io.loglake.cache.segment.KeySearch;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.vector.ColumnVector;
 import java.util.Arrays;
 

@@ -1,6 +1,6 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.SegmentReader;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Vectors;
 import java.util.Collections;

@@ -1,8 +1,8 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.column.FixedColumn;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;

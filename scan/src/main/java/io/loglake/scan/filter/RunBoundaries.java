@@ -1,9 +1,9 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.SegmentReader;
 import java.lang.foreign.MemorySegment;
 import java.util.function.IntUnaryOperator;
 

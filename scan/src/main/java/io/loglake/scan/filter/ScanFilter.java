@@ -1,6 +1,6 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.SegmentReader;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;

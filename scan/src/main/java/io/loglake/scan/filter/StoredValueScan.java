@@ -1,8 +1,8 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.column.FixedColumn;
+import io.loglake.cache.segment.SegmentReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,7 +1,7 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.TimeRange;
 
 /**

@@ -1,11 +1,11 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.PackedArray;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.TimeRange;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;

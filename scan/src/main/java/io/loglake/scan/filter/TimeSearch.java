@@ -1,9 +1,9 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
+import io.loglake.cache.segment.SegmentReader;
 
 /** Searches a batch of runs for a time in lockstep, so that their cache misses overlap. */
 public final class TimeSearch {

@@ -1,11 +1,11 @@
 package io.loglake.scan.filter;
 
 import com.google.common.base.Ascii;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.PackedArray;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.engine.expression.Evaluator;

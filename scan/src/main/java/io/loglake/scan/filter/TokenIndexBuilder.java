@@ -2,13 +2,13 @@ package io.loglake.scan.filter;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.PackedArray;
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.dictionary.KeyOrder;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;

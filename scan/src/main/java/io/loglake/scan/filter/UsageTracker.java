@@ -2,7 +2,7 @@ package io.loglake.scan.filter;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.loglake.cache.TableCache;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.engine.memory.QueryContext;
 import java.time.Duration;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.NativeMemory;
@@ -8,6 +7,7 @@ import io.loglake.cache.block.PackedArray;
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.hash.Hashes;

@@ -1,12 +1,12 @@
 package io.loglake.scan.funnel;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.dictionary.KeyOrder;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.vector.ColumnVector;

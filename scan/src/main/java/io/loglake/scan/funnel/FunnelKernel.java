@@ -3,9 +3,9 @@ package io.loglake.scan.funnel;
 import static io.loglake.core.ShortLists.anyMatch;
 import static io.loglake.core.ShortLists.sumLongs;
 
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.vector.Batch;
@@ -97,7 +97,7 @@ final class FunnelKernel {
 
   private ShardFunnel bindShard(
       Shard shard, ShardReader reader, FunnelBuffers buffers, MemoryAccount memory) {
-    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view());
+    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view().getShard());
     ScanFilter filter = task.createFilter(shard);
     if (reader.segments().isEmpty()
         || !isRowPathCheaper(reader.segments(), ordinals)
@@ -171,7 +171,7 @@ final class FunnelKernel {
 
   private void computeParts(
       Shard shard, ShardReader reader, ShardFunnel funnel, FunnelOutput output) {
-    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view());
+    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view().getShard());
     PartSizes sizes = funnel instanceof RowFunnel ? rowPartSizes : runPartSizes;
     double selectedPerPart = (double) funnel.getSelectedCount() / BucketParts.COUNT;
     long taskRowCount = task.shards.size() * countRows(reader.segments());

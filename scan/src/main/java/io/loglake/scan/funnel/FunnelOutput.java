@@ -1,6 +1,6 @@
 package io.loglake.scan.funnel;
 
-import io.loglake.cache.KeyOrdinals;
+import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;

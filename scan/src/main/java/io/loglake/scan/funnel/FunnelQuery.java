@@ -5,8 +5,8 @@ import static io.loglake.core.ShortLists.anyMatch;
 import static io.loglake.core.ShortLists.concatLists;
 import static io.loglake.core.ShortLists.mapList;
 
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.aggregate.AggregateStep;

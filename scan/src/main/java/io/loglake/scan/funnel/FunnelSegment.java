@@ -1,9 +1,9 @@
 package io.loglake.scan.funnel;
 
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.BucketRange;
 import io.loglake.engine.memory.QueryContext;
 import io.loglake.scan.filter.Bitmaps;

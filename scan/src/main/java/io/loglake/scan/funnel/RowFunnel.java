@@ -1,7 +1,7 @@
 package io.loglake.scan.funnel;
 
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.BucketRange;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.scan.aggregate.RangeCursor;

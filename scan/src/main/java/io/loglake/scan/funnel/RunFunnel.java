@@ -3,8 +3,8 @@ package io.loglake.scan.funnel;
 import static io.loglake.core.ShortLists.mapList;
 import static io.loglake.core.ShortLists.sumLongs;
 
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.BucketRange;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.ScanFilter;

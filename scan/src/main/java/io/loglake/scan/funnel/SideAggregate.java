@@ -1,7 +1,7 @@
 package io.loglake.scan.funnel;
 
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;

@@ -1,9 +1,9 @@
 package io.loglake.scan.funnel;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.engine.memory.QueryContext;
 import io.loglake.scan.filter.Selection;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;

@@ -1,8 +1,8 @@
 package io.loglake.scan.funnel;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.cache.shard.UnpublishedSnapshot;
 import io.loglake.scan.filter.BitmapFilter;
 import io.loglake.scan.filter.Bitmaps;

@@ -1,10 +1,10 @@
 package io.loglake.scan.funnel;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.CodeMatcher;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.scan.filter.Selection;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;

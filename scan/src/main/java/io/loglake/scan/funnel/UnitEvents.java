@@ -1,8 +1,8 @@
 package io.loglake.scan.funnel;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.engine.aggregate.FunnelMatcher;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.scan.group.RangeBatch;

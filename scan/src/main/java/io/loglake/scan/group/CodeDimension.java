@@ -1,10 +1,10 @@
 package io.loglake.scan.group;
 
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.VectorParts;
 import io.loglake.cache.dictionary.ValueDictionary;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.Vectors;
 import io.loglake.engine.memory.Batches;

@@ -1,6 +1,5 @@
 package io.loglake.scan.group;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.PackedArray;
 import io.loglake.cache.block.PackedScan;
 import io.loglake.cache.column.CachedColumn;
@@ -9,6 +8,7 @@ import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.dictionary.ValueDictionary;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.ColumnVector;

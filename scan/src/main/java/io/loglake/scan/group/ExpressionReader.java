@@ -1,7 +1,7 @@
 package io.loglake.scan.group;
 
 import com.google.common.primitives.Ints;
-import io.loglake.cache.SegmentReader;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;

@@ -2,10 +2,10 @@ package io.loglake.scan.group;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.dictionary.ValueDictionary;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.ColumnVector;

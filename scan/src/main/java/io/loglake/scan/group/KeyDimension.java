@@ -1,9 +1,9 @@
 package io.loglake.scan.group;
 
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.VectorParts;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;

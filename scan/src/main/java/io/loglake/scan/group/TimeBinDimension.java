@@ -1,10 +1,10 @@
 package io.loglake.scan.group;
 
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;

@@ -1,8 +1,8 @@
 package io.loglake.scan.ordered;
 
-import io.loglake.cache.KeyOrdinals;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
@@ -84,7 +84,7 @@ final class CachedSlices implements SliceCursor {
           reader.close();
           task.recordFiles(reader);
         });
-    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view());
+    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view().getShard());
     List<SegmentRows> segments = new ArrayList<>();
     for (SegmentReader segment : reader.segments()) {
       Selection selection = filter.selectForRowBitmap(segment);

@@ -1,7 +1,7 @@
 package io.loglake.scan.ordered;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;

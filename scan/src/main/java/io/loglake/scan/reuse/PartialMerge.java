@@ -1,8 +1,8 @@
 package io.loglake.scan.reuse;
 
-import io.loglake.cache.ReadContext;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.block.Block;
+import io.loglake.cache.segment.ReadContext;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.cache.shard.FileSet;
 import io.loglake.core.table.Shard;
 import io.loglake.core.vector.Batch;

@@ -1,9 +1,9 @@
 package io.loglake.scan.reuse;
 
 import com.google.common.collect.Sets;
-import io.loglake.cache.ShardView;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.shard.FileSet;
+import io.loglake.cache.shard.ShardView;
 import io.loglake.cache.shard.UnpublishedSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;

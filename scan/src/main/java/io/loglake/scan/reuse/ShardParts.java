@@ -1,7 +1,7 @@
 package io.loglake.scan.reuse;
 
-import io.loglake.cache.ShardView;
 import io.loglake.cache.shard.FileSet;
+import io.loglake.cache.shard.ShardView;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TimeRange;
 import java.util.ArrayList;

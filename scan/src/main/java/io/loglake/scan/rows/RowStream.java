@@ -1,10 +1,10 @@
 package io.loglake.scan.rows;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.RowRanges;
-import io.loglake.cache.source.PendingValues;
+import io.loglake.cache.segment.PendingValues;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;

@@ -1,9 +1,9 @@
 package io.loglake.scan.rows;
 
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TimeRange;
 import io.loglake.engine.plan.SortKey;

@@ -1,7 +1,7 @@
 package io.loglake.scan.streaming;
 
+import io.loglake.cache.segment.SourceRows;
 import io.loglake.cache.source.FileReaders;
-import io.loglake.cache.source.SourceRows;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;

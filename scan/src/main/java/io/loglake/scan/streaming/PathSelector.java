@@ -1,10 +1,10 @@
 package io.loglake.scan.streaming;
 
 import io.loglake.cache.ScanDemand;
-import io.loglake.cache.TableCache;
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.derived.DerivedColumns;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;

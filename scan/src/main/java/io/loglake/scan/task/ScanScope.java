@@ -1,7 +1,7 @@
 package io.loglake.scan.task;
 
-import io.loglake.cache.DictionaryLease;
-import io.loglake.cache.TableCache;
+import io.loglake.cache.segment.DictionaryLease;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;

@@ -1,13 +1,14 @@
 package io.loglake.scan.task;
 
 import com.google.common.collect.Lists;
-import io.loglake.cache.DictionaryLease;
-import io.loglake.cache.ReadContext;
-import io.loglake.cache.SegmentReader;
-import io.loglake.cache.ShardView;
-import io.loglake.cache.TableCache;
+import io.loglake.cache.segment.DictionaryLease;
+import io.loglake.cache.segment.ReadContext;
+import io.loglake.cache.segment.SegmentReader;
+import io.loglake.cache.shard.ShardView;
+import io.loglake.cache.shard.TableCache;
 import io.loglake.cache.shard.UnpublishedSnapshot;
 import io.loglake.cache.shard.ValueSegments;
+import io.loglake.cache.source.UnreadableFileException;
 import io.loglake.core.CpuAccount;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -157,10 +158,7 @@ public final class ScanTask implements ReadContext {
         predicates.times(),
         findKeys(shard),
         cohorts.stream()
-            .map(
-                cohort ->
-                    cohort.createFilter(
-                        shard, dictionaries.getKeyOrdinals(table.getView(snapshot, shard))))
+            .map(cohort -> cohort.createFilter(shard, dictionaries.getKeyOrdinals(shard)))
             .toList(),
         conditions,
         filterContext);
@@ -319,22 +317,21 @@ public final class ScanTask implements ReadContext {
   }
 
   /**
-   * Returns whether {@code failure} names a file that was not yet known to be unreadable. A further
-   * attempt may not need that file: compaction may have replaced it, or only other files of its
-   * segment may match.
+   * Returns whether {@code failure} is that of a file that was not yet known to be unreadable. A
+   * further attempt may not need that file: compaction may have replaced it, or only other files of
+   * its segment may match.
    */
   public boolean recoverFrom(LogLakeException failure) {
-    if (snapshot instanceof UnpublishedSnapshot) {
-      return false;
-    }
-    String message = String.valueOf(failure.getMessage());
     boolean hasNewFile = false;
-    for (ShardView view :
-        failure.getErrorCode() == ErrorCode.UNAVAILABLE ? views : List.<ShardView>of()) {
-      List<DataFile> namedFiles = view.listFiles(file -> message.contains(file.path()));
-      hasNewFile |= unreadableFiles.addAll(namedFiles);
-      if (view.hasReplacedFiles() && !namedFiles.isEmpty()) {
-        await(view.stopUsingReplacedFiles(snapshot));
+    if (failure instanceof UnreadableFileException unreadable
+        && !(snapshot instanceof UnpublishedSnapshot)) {
+      for (ShardView view : views) {
+        List<DataFile> failedFiles =
+            view.listFiles(file -> file.path().equals(unreadable.getPath()));
+        hasNewFile |= unreadableFiles.addAll(failedFiles);
+        if (view.hasReplacedFiles() && !failedFiles.isEmpty()) {
+          await(view.stopUsingReplacedFiles(snapshot));
+        }
       }
     }
     views.clear();

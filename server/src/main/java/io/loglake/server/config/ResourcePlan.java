@@ -37,7 +37,7 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
   private static final List<String> NOT_INLINED_METHODS =
       List.of(
           "com.github.benmanes.caffeine.cache.BoundedLocalCache::*",
-          "io.loglake.cache.SegmentReader::*",
+          "io.loglake.cache.segment.SegmentReader::*",
           "io.loglake.cache.block.Block::allocate",
           "io.loglake.cache.block.Block::create",
           "io.loglake.cache.block.BlockCache::*",

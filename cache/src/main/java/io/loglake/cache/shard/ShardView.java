@@ -1,11 +1,10 @@
-package io.loglake.cache;
+package io.loglake.cache.shard;
 
 import com.google.common.collect.Lists;
 import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.segment.ReadContext;
 import io.loglake.cache.segment.Segment;
-import io.loglake.cache.shard.FileSet;
-import io.loglake.cache.shard.ShardCache;
-import io.loglake.cache.shard.ValueSegments;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
@@ -238,7 +237,7 @@ public final class ShardView {
     long rowCount = 0;
     int segmentCount = 0;
     for (Segment segment : later) {
-      if (rowCount >= READ_AHEAD_SEGMENTS * (long) segment.getTable().segmentRows
+      if (rowCount >= READ_AHEAD_SEGMENTS * (long) segment.getTable().getSegmentRows()
           || segmentCount == MAX_READ_AHEAD_COUNT) {
         return;
       }
@@ -249,12 +248,12 @@ public final class ShardView {
         boolean isKept =
             segment.isPartial()
                 || segment.getBlocks().isInSharedScan()
-                || segment.getTable().blocks.hasFreeMemory()
-                || segment.getTable().blocks.hasFreeDisk();
+                || segment.getTable().getBlocks().hasFreeMemory()
+                || segment.getTable().getBlocks().hasFreeDisk();
         if (isKept && requested.add(segment)) {
           segment
               .getTable()
-              .loader
+              .getLoader()
               .readAhead(
                   segment,
                   blockKey instanceof BlockKey.ColumnValues ? BlockKey.Structure.RUNS : blockKey,
@@ -277,7 +276,7 @@ public final class ShardView {
     return fileSets.stream().flatMap(set -> set.getFiles().stream()).filter(predicate).toList();
   }
 
-  Shard getShard() {
+  public Shard getShard() {
     return shard.getShard();
   }
 }

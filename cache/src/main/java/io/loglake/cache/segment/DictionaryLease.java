@@ -1,4 +1,4 @@
-package io.loglake.cache;
+package io.loglake.cache.segment;
 
 import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.dictionary.ValueDictionary;
@@ -12,12 +12,12 @@ import java.util.Map;
  * closed. Not thread-safe.
  */
 public final class DictionaryLease implements AutoCloseable {
-  private final TableCache table;
+  private final SegmentTable table;
   private final TableCodecs.Generation codecs;
   private final Map<Shard, KeyOrdinals> ordinalsByShard = new HashMap<>();
   private boolean isClosed;
 
-  DictionaryLease(TableCache table) {
+  DictionaryLease(SegmentTable table) {
     this.table = table;
     codecs = table.codecs.acquireGeneration();
   }
@@ -31,8 +31,8 @@ public final class DictionaryLease implements AutoCloseable {
     return codecs.getCodec(column).getDictionary();
   }
 
-  public KeyOrdinals getKeyOrdinals(ShardView view) {
-    return ordinalsByShard.computeIfAbsent(view.getShard(), table::acquireKeyOrdinals);
+  public KeyOrdinals getKeyOrdinals(Shard shard) {
+    return ordinalsByShard.computeIfAbsent(shard, table::acquireKeyOrdinals);
   }
 
   @Override

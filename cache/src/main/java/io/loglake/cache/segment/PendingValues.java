@@ -1,9 +1,7 @@
-package io.loglake.cache.source;
+package io.loglake.cache.segment;
 
-import io.loglake.cache.ReadContext;
 import io.loglake.cache.column.VectorParts;
-import io.loglake.cache.segment.LoadMemory;
-import io.loglake.cache.segment.Segment;
+import io.loglake.cache.source.PageDecoder;
 import io.loglake.core.table.Column;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;

@@ -3,13 +3,13 @@ package io.loglake.cache.shard;
 import java.util.Arrays;
 
 /** Tracks how far back in time the recent scans of one shard have read. Thread-safe. */
-final class ScanHorizon {
-  /** The horizon of a shard that has had too few scans. */
+final class ScannedTimeRange {
+  /** The start of the range of a shard that has had too few scans. */
   static final long UNKNOWN = Long.MAX_VALUE;
 
   private static final int WINDOW_SCAN_COUNT = 512;
 
-  /** Fewer scans than this in a window do not move the horizon. */
+  /** Fewer scans than this in a window do not extend the range. */
   private static final int MIN_SCAN_COUNT = 3;
 
   /** The earliest starts of the time ranges in the current window, ascending. */
@@ -18,7 +18,7 @@ final class ScanHorizon {
   private int scanCount;
   private long previousWindowMillis = UNKNOWN;
 
-  ScanHorizon() {
+  ScannedTimeRange() {
     Arrays.fill(earliestStartMillis, UNKNOWN);
   }
 
@@ -35,7 +35,7 @@ final class ScanHorizon {
   }
 
   /** Returns the earliest time that several recent scans have read, or {@link #UNKNOWN}. */
-  synchronized long getHorizonMillis() {
+  synchronized long getStartMillis() {
     return Math.min(previousWindowMillis, earliestStartMillis[MIN_SCAN_COUNT - 1]);
   }
 }

@@ -1,11 +1,9 @@
-package io.loglake.cache.source;
+package io.loglake.cache.segment;
 
-import io.loglake.cache.ReadContext;
-import io.loglake.cache.SegmentReader;
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.RowExtents;
 import io.loglake.cache.column.RowRanges;
-import io.loglake.cache.segment.Segment;
+import io.loglake.cache.source.PageDecoder;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore.ReadPriority;

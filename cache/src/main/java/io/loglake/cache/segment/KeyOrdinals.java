@@ -1,4 +1,4 @@
-package io.loglake.cache;
+package io.loglake.cache.segment;
 
 import com.google.common.collect.MapMaker;
 import io.loglake.cache.block.Block;
@@ -47,7 +47,7 @@ public final class KeyOrdinals {
 
   private final KeyOrdinalBudget budget;
 
-  KeyOrdinals(DataType type, KeyOrdinalBudget budget) {
+  public KeyOrdinals(DataType type, KeyOrdinalBudget budget) {
     this.budget = budget;
     table = ValueTable.create(type, budget::addBytes);
   }
@@ -89,23 +89,23 @@ public final class KeyOrdinals {
     return ordinals;
   }
 
-  long getSizeBytes() {
+  public long getSizeBytes() {
     return table.getSizeBytes();
   }
 
   /** Returns whether most keys are of segments that no longer exist. */
-  boolean isStale() {
+  public boolean isStale() {
     sampleBySegment.keySet().removeIf(BlockGroup::isDropped);
     return getLimit() > MIN_STALE_LIMIT
         && CodeSample.isMostlyUnused(sampleBySegment.values().stream(), getLimit());
   }
 
   /** Adds a reference unless the memory has been freed. */
-  boolean tryRetain() {
+  public boolean tryRetain() {
     return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) != 0;
   }
 
-  void release() {
+  public void release() {
     if (referenceCount.decrementAndGet() == 0) {
       table.seal(0);
     }

@@ -1,16 +1,16 @@
-package io.loglake.cache;
+package io.loglake.cache.segment;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /** The native memory that all {@link KeyOrdinals} of a node share. Thread-safe. */
-final class KeyOrdinalBudget {
+public final class KeyOrdinalBudget {
   private final long capacityBytes;
   private final LongConsumer sizeListener;
   private final AtomicLong usedBytes = new AtomicLong();
 
   /** {@code sizeListener} receives each change of the memory in use. */
-  KeyOrdinalBudget(long capacityBytes, LongConsumer sizeListener) {
+  public KeyOrdinalBudget(long capacityBytes, LongConsumer sizeListener) {
     this.capacityBytes = capacityBytes;
     this.sizeListener = sizeListener;
   }
@@ -20,7 +20,7 @@ final class KeyOrdinalBudget {
     sizeListener.accept(sizeBytes);
   }
 
-  long getUsedBytes() {
+  public long getUsedBytes() {
     return usedBytes.get();
   }
 

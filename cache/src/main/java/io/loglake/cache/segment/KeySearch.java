@@ -1,4 +1,4 @@
-package io.loglake.cache;
+package io.loglake.cache.segment;
 
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.RowRanges;

@@ -1,12 +1,8 @@
-package io.loglake.cache.source;
+package io.loglake.cache.segment;
 
-import io.loglake.cache.ReadContext;
 import io.loglake.cache.column.ColumnCodec;
 import io.loglake.cache.derived.DerivedColumns;
 import io.loglake.cache.dictionary.DictionaryEncoder;
-import io.loglake.cache.segment.Segment;
-import io.loglake.cache.segment.SegmentLoader;
-import io.loglake.cache.shard.FileSet;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -79,13 +75,13 @@ public final class WideColumns {
     long remainingWeight = SAMPLE_ROWS;
     for (DataFile file : segment.getFiles()) {
       int rowCount =
-          (int) Math.min(file.rowCount(), remainingWeight / FileSet.computeRowWeight(file));
+          (int) Math.min(file.rowCount(), remainingWeight / RowWeights.computeRowWeight(file));
       if (rowCount == 0
           || file.widestColumnBytes() < MIN_SAMPLED_BYTES_PER_ROW
           || codec.hasWidth()) {
         continue;
       }
-      remainingWeight -= (long) rowCount * FileSet.computeRowWeight(file);
+      remainingWeight -= (long) rowCount * RowWeights.computeRowWeight(file);
       samplePages(
           waiter.apply(
               segment

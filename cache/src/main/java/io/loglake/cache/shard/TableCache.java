@@ -1,25 +1,13 @@
-package io.loglake.cache;
+package io.loglake.cache.shard;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.collect.Lists;
-import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.block.BlockGroup;
-import io.loglake.cache.column.ColumnCodec;
-import io.loglake.cache.column.TableCodecs;
-import io.loglake.cache.derived.Derivation;
-import io.loglake.cache.derived.DerivedColumns;
-import io.loglake.cache.segment.ClusterColumns;
-import io.loglake.cache.segment.IndexCosts;
+import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.segment.KeyOrdinalBudget;
+import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.cache.segment.Segment;
-import io.loglake.cache.segment.SegmentLoader;
-import io.loglake.cache.shard.IndexSources;
-import io.loglake.cache.shard.KeySegments;
-import io.loglake.cache.shard.ReplacementBudget;
-import io.loglake.cache.shard.ShardCache;
-import io.loglake.cache.shard.UnpublishedSnapshot;
-import io.loglake.cache.shard.ValueSegments;
-import io.loglake.cache.source.FileReaders;
-import io.loglake.core.table.BucketRange;
+import io.loglake.cache.segment.SegmentTable;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
@@ -27,7 +15,6 @@ import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
-import java.time.Clock;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -42,39 +29,23 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The cached state of one table: its dictionaries, shards and recent compactions. Thread-safe. */
-public final class TableCache {
+/** Adds to a table its shards, their key ordinals and the recent compactions. Thread-safe. */
+public final class TableCache extends SegmentTable {
   /** How long a compaction's input may stand in for its output. */
   private static final long COMPACTION_HISTORY_MILLIS = 180_000;
 
   private static final Duration STALENESS_CHECK_INTERVAL = Duration.ofMinutes(10);
 
-  /** The longest calendar day. */
-  private static final long RECENT_MILLIS = Duration.ofHours(25).toMillis();
-
-  final BlockCache blocks;
-  private final FileReaders readers;
-  final SegmentLoader loader;
   final KeySegments keySegments;
   final ValueSegments valueSegments;
   private final Semaphore largeBuildPermits;
   private final ReplacementBudget replacementBudget;
   private final IndexSources indexSources;
   private final AtomicLong standbyRowBudget;
-  private final Clock clock;
-  final int segmentRows;
-  private final ClusterColumns clusterColumns;
-  final DerivedColumns derivedColumns;
-  final ColumnUsage columnUsage;
-  private final IndexCosts indexCosts = new IndexCosts();
   final Map<Shard, ShardCache> shards = new ConcurrentHashMap<>();
-  private volatile TableSnapshot latest;
-  volatile Set<Shard> ownedShards = Set.of();
-  volatile Set<Shard> standbyShards = Set.of();
+  private volatile Set<Shard> standbyShards = Set.of();
   private final Cache<ShardCache, KeyOrdinals> keyOrdinals;
   private final KeyOrdinalBudget keyOrdinalBudget;
-  final TableCodecs codecs;
-  volatile long lastLeaseMillis;
 
   /** The cache has no value that only snapshots before this id had. */
   private volatile long erasedVersion;
@@ -85,63 +56,46 @@ public final class TableCache {
 
   private record Compaction(TableChange change, long arrivalMillis) {}
 
-  TableCache(SegmentCache cache, TableSnapshot snapshot) {
-    blocks = cache.blocks;
-    readers = cache.readers;
-    loader = cache.loader;
-    keySegments = cache.keySegments;
-    valueSegments = cache.valueSegments;
-    largeBuildPermits = cache.largeBuildPermits;
-    replacementBudget = cache.replacementBudget;
-    indexSources = cache.indexSources;
-    standbyRowBudget = cache.standbyRowBudget;
-    clock = cache.clock;
-    segmentRows = cache.segmentRows;
-    codecs =
-        new TableCodecs(
-            cache.dictionaryBudget, clock, snapshot.getDefinition().schema().bucketFieldId());
-    lastLeaseMillis = clock.millis();
+  /** What the shards of all tables of a node share. */
+  public record ShardResources(
+      KeySegments keySegments,
+      ValueSegments valueSegments,
+      Semaphore largeBuildPermits,
+      ReplacementBudget replacementBudget,
+      IndexSources indexSources,
+      AtomicLong standbyRowBudget,
+      Cache<ShardCache, KeyOrdinals> keyOrdinals,
+      KeyOrdinalBudget keyOrdinalBudget) {}
+
+  public TableCache(
+      SegmentResources segmentResources,
+      ShardResources resources,
+      TableSnapshot snapshot,
+      long firstRetainedSnapshotId) {
+    super(segmentResources, snapshot);
+    keySegments = resources.keySegments;
+    valueSegments = resources.valueSegments;
+    largeBuildPermits = resources.largeBuildPermits;
+    replacementBudget = resources.replacementBudget;
+    indexSources = resources.indexSources;
+    standbyRowBudget = resources.standbyRowBudget;
+    keyOrdinals = resources.keyOrdinals;
+    keyOrdinalBudget = resources.keyOrdinalBudget;
     lastStalenessCheckMillis = new AtomicLong(clock.millis());
-    keyOrdinals = cache.keyOrdinals;
-    keyOrdinalBudget = cache.keyOrdinalBudget;
-    clusterColumns = new ClusterColumns(readers, clock);
-    derivedColumns = new DerivedColumns(codecs::removeColumn);
-    columnUsage = new ColumnUsage(column -> derivedColumns.isObsolete(column) || isWide(column));
-    latest = snapshot;
-    erasedVersion = cache.firstRetainedSnapshotId;
+    erasedVersion = firstRetainedSnapshotId;
+  }
+
+  public Set<Shard> getStandbyShards() {
+    return standbyShards;
+  }
+
+  public void setOwnedShards(Set<Shard> owned, Set<Shard> standby) {
+    ownedShards = owned;
+    standbyShards = standby;
   }
 
   public long getErasedVersion() {
     return erasedVersion;
-  }
-
-  public BlockCache getBlocks() {
-    return blocks;
-  }
-
-  public Clock getClock() {
-    return clock;
-  }
-
-  public ClusterColumns getClusterColumns() {
-    return clusterColumns;
-  }
-
-  private boolean isWide(Column column) {
-    return column.fieldId() != getSchema().bucketFieldId()
-        && codecs.getCurrent().findCodec(column).filter(ColumnCodec::isWide).isPresent();
-  }
-
-  public ColumnUsage getColumnUsage() {
-    return columnUsage;
-  }
-
-  public IndexCosts getIndexCosts() {
-    return indexCosts;
-  }
-
-  public DerivedColumns getDerivedColumns() {
-    return derivedColumns;
   }
 
   public Semaphore getLargeBuildPermits() {
@@ -154,18 +108,6 @@ public final class TableCache {
 
   public IndexSources getIndexSources() {
     return indexSources;
-  }
-
-  public TableSnapshot getLatest() {
-    return latest;
-  }
-
-  public SegmentLoader getLoader() {
-    return loader;
-  }
-
-  public FileReaders getReaders() {
-    return readers;
   }
 
   public Map<Shard, ShardCache> getShards() {
@@ -192,39 +134,6 @@ public final class TableCache {
     return getShard(shard).createIsolatingView(snapshot, isUnreadable);
   }
 
-  /** Returns whether {@code timeMillis} is in the last day, whose rows the cache protects. */
-  public boolean isRecent(long timeMillis) {
-    return timeMillis >= clock.millis() - RECENT_MILLIS;
-  }
-
-  /** Returns whether many queries scan this table and few of them {@code column}. */
-  public boolean isRareColumn(Column column) {
-    return columnUsage.isRare(column.fieldId())
-        && column.fieldId() != getSchema().timeFieldId()
-        && column.fieldId() != getSchema().bucketFieldId();
-  }
-
-  /** Notes that {@code query} scans {@code columns}; columns in repeated use are prefetched. */
-  public void recordUse(List<Column> columns, Object query) {
-    columnUsage.recordUse(columns, query, clock.millis());
-  }
-
-  /** Returns the column that caches {@code derivation}, or null if it has failed on some row. */
-  public @Nullable Column findDerivedColumn(Derivation derivation) {
-    return derivedColumns.findColumn(derivation);
-  }
-
-  /** Returns what a scan needs to decode blocks. The caller must close it. */
-  public DictionaryLease leaseDictionaries() {
-    lastLeaseMillis = clock.millis();
-    return new DictionaryLease(this);
-  }
-
-  /** Returns the codecs in which new blocks are encoded. */
-  public TableCodecs.Generation getCurrentCodecs() {
-    return codecs.getCurrent();
-  }
-
   /** Returns the columns that this node reads from every new file; none if no column is in use. */
   public List<Column> listPrefetchedColumns() {
     List<Column> columns =
@@ -242,23 +151,7 @@ public final class TableCache {
         .toList();
   }
 
-  public Set<Shard> getOwnedShards() {
-    return ownedShards;
-  }
-
-  /** Returns the column by which new segments sort the rows of a key, or null. */
-  public @Nullable Column getClusterColumn() {
-    return clusterColumns.getColumn();
-  }
-
-  public int getSegmentRows() {
-    return segmentRows;
-  }
-
-  public TableSchema getSchema() {
-    return latest.getDefinition().schema();
-  }
-
+  @Override
   public BlockGroup.Retention getRetention(Shard shard) {
     ShardCache shardCache = shards.get(shard);
     if (shardCache == null) {
@@ -274,20 +167,12 @@ public final class TableCache {
         : BlockGroup.Retention.NORMAL;
   }
 
-  /** Returns the buckets of the owned shards, except those of time stripes. */
-  public List<BucketRange> listOwnedBuckets() {
-    return ownedShards.stream()
-        .filter(shard -> shard.stripeCount() == 1)
-        .map(Shard::buckets)
-        .toList();
-  }
-
   public ShardCache getShard(Shard shard) {
     return shards.computeIfAbsent(shard, _ -> new ShardCache(this, shard));
   }
 
-  /** Returns a reference that the caller must release. */
-  KeyOrdinals acquireKeyOrdinals(Shard shard) {
+  @Override
+  protected KeyOrdinals acquireKeyOrdinals(Shard shard) {
     DataType keyType = getSchema().getColumn(getSchema().bucketFieldId()).type();
     while (true) {
       KeyOrdinals ordinals =
@@ -302,7 +187,7 @@ public final class TableCache {
    * At intervals, empties the dictionaries and key ordinals that mostly have values of expired
    * rows.
    */
-  void replaceStaleDictionaries() {
+  public void replaceStaleDictionaries() {
     long lastMillis = lastStalenessCheckMillis.get();
     if (clock.millis() - lastMillis < STALENESS_CHECK_INTERVAL.toMillis()
         || !lastStalenessCheckMillis.compareAndSet(lastMillis, clock.millis())) {
@@ -318,8 +203,8 @@ public final class TableCache {
    * that keep replaced files of an idle shard. Queries on retained snapshots can load such values
    * again, so this repeats until those have expired.
    */
-  void eraseDeletedValues(long firstRetainedSnapshotId) {
-    if (latest.getErasureVersion() <= erasedVersion) {
+  public void eraseDeletedValues(long firstRetainedSnapshotId) {
+    if (getLatest().getErasureVersion() <= erasedVersion) {
       return;
     }
     for (ShardCache shard : shards.values()) {
@@ -334,7 +219,7 @@ public final class TableCache {
    * Drops the codecs of all columns, with their blocks and all indexes. Running scans keep their
    * generation; the next call drops the blocks that they insert.
    */
-  void dropColumns() {
+  public void dropColumns() {
     columnUsage.clearColumns(clock.millis());
     codecs.replaceAllCodecs();
     for (Segment segment : listSegments()) {
@@ -357,7 +242,7 @@ public final class TableCache {
     return shards.values().stream().mapToLong(ShardCache::getLastQueryMillis).max().orElse(0);
   }
 
-  List<Segment> listSegments() {
+  public List<Segment> listSegments() {
     return shards.values().stream().flatMap(shard -> shard.listSegments().stream()).toList();
   }
 
@@ -379,15 +264,19 @@ public final class TableCache {
     }
   }
 
-  void observeSnapshot(TableSnapshot snapshot) {
-    if (!(snapshot instanceof UnpublishedSnapshot) && snapshot.getVersion() > latest.getVersion()) {
-      synchronized (this) {
-        latest = snapshot.getVersion() > latest.getVersion() ? snapshot : latest;
-      }
+  @Override
+  public void observeSnapshot(TableSnapshot snapshot) {
+    if (!(snapshot instanceof UnpublishedSnapshot)) {
+      super.observeSnapshot(snapshot);
     }
   }
 
-  void addCompaction(TableChange change) {
+  @Override
+  protected void recordIndexBuild(BlockKey qualifiedKey) {
+    indexSources.recordBuild(qualifiedKey);
+  }
+
+  public void addCompaction(TableChange change) {
     compactions.addFirst(new Compaction(change, clock.millis()));
     change.addedFiles().forEach(file -> compactionByOutputPath.put(file.path(), change));
   }
@@ -409,7 +298,7 @@ public final class TableCache {
         .anyMatch(compaction -> compaction.change.addedFiles().contains(file));
   }
 
-  void expireCompactions() {
+  public void expireCompactions() {
     if (shards.values().stream()
         .anyMatch(
             shard ->
@@ -425,14 +314,14 @@ public final class TableCache {
     }
   }
 
-  void dropShard(ShardCache shard) {
+  public void dropShard(ShardCache shard) {
     shards.remove(shard.getShard(), shard);
     dropKeyOrdinals(shard, _ -> true);
     shard.dropAllSets();
   }
 
   /** Frees the dictionaries and key ordinals once the running scans have ended. */
-  void closeDictionaries() {
+  public void closeDictionaries() {
     codecs.closeDictionaries();
     shards.values().forEach(shard -> dropKeyOrdinals(shard, _ -> true));
   }

@@ -1,4 +1,4 @@
-package io.loglake.cache;
+package io.loglake.cache.segment;
 
 import io.loglake.core.table.Column;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -69,7 +69,7 @@ public final class ColumnUsage {
   }
 
   /** Stops the prefetch of all columns until queries on this node scan them again. */
-  void clearColumns(long nowMillis) {
+  public void clearColumns(long nowMillis) {
     sharingResumeMillis = nowMillis + SHARING_PAUSE_MILLIS;
     sharingMillisByColumn.clear();
     usageByColumn.clear();
@@ -92,7 +92,7 @@ public final class ColumnUsage {
   }
 
   /** Decides which columns are rare, and removes those that are no longer scanned. */
-  void updateRareColumns(long nowMillis) {
+  public void updateRareColumns(long nowMillis) {
     usageByColumn
         .entrySet()
         .removeIf(

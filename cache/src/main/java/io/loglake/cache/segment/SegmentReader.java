@@ -1,4 +1,4 @@
-package io.loglake.cache;
+package io.loglake.cache.segment;
 
 import com.google.common.collect.Lists;
 import io.loglake.cache.block.Block;
@@ -14,15 +14,7 @@ import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.derived.DerivedColumn;
 import io.loglake.cache.derived.DerivedColumns;
-import io.loglake.cache.segment.IndexCosts;
-import io.loglake.cache.segment.Segment;
-import io.loglake.cache.segment.SegmentLoader;
-import io.loglake.cache.shard.FileSet;
 import io.loglake.cache.source.PageDecoder;
-import io.loglake.cache.source.PendingValues;
-import io.loglake.cache.source.SourceRows;
-import io.loglake.cache.source.StreamedColumn;
-import io.loglake.cache.source.WideColumns;
 import io.loglake.core.CpuAccount;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
@@ -77,7 +69,7 @@ public final class SegmentReader implements AutoCloseable {
   private static final int DERIVED_BATCH_ROWS = 4096;
 
   private final Segment segment;
-  private final TableCache table;
+  private final SegmentTable table;
   private final TableCodecs.Generation codecs;
   private final ReadContext context;
   private final Consumer<BlockKey> missListener;
@@ -243,7 +235,7 @@ public final class SegmentReader implements AutoCloseable {
 
     if (!hasRareColumn) {
       context.recordIndexBuild(cpuNanos);
-      table.getIndexSources().recordBuild(qualifiedKey);
+      table.recordIndexBuild(qualifiedKey);
       table.loader.getMissNanos().add(isRebuild ? cpuNanos : 0);
     }
     table.blocks.insertBlock(
@@ -307,7 +299,7 @@ public final class SegmentReader implements AutoCloseable {
    * are.
    */
   public long estimateWideTextBytes(RowRanges ranges) {
-    if (segment.getFiles().stream().noneMatch(FileSet::mayHaveWideRun)) {
+    if (segment.getFiles().stream().noneMatch(RowWeights::mayHaveWideRun)) {
       return 0;
     }
     List<List<RowRange>> fileRows =
@@ -316,7 +308,7 @@ public final class SegmentReader implements AutoCloseable {
     long sizeBytes = 0;
     for (int index = 0; index < fileRows.size(); index++) {
       DataFile file = segment.getFiles().get(index);
-      if (FileSet.mayHaveWideRun(file)) {
+      if (RowWeights.mayHaveWideRun(file)) {
         List<RowRange> pages = context.await(SourceRows.findPages(segment, file));
         int[] rowCounts = SourceRows.countRowsByPage(fileRows.get(index), pages);
         for (int page = 0; page < rowCounts.length; page++) {

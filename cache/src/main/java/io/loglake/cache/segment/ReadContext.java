@@ -1,4 +1,4 @@
-package io.loglake.cache;
+package io.loglake.cache.segment;
 
 import io.loglake.core.CpuAccount;
 import io.loglake.core.storage.ObjectStore;

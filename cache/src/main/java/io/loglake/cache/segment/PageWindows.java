@@ -1,7 +1,7 @@
-package io.loglake.cache.source;
+package io.loglake.cache.segment;
 
 import com.google.common.collect.Iterables;
-import io.loglake.cache.segment.Segment;
+import io.loglake.cache.source.PageDecoder;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;

@@ -1,7 +1,6 @@
-package io.loglake.cache.source;
+package io.loglake.cache.segment;
 
-import io.loglake.cache.segment.Segment;
-import io.loglake.cache.segment.SegmentLoader;
+import io.loglake.cache.source.FileReaders;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
@@ -12,7 +11,6 @@ import io.loglake.format.MatchedRows;
 import io.loglake.format.RowRange;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -21,32 +19,6 @@ import java.util.stream.Stream;
 /** Finds the rows of a segment in its files, and reads them from there. */
 public final class SourceRows {
   private SourceRows() {}
-
-  /**
-   * Returns the rows that are in any of the results of {@code requests}, as ascending, disjoint
-   * ranges.
-   */
-  public static CompletableFuture<List<RowRange>> uniteRows(
-      List<CompletableFuture<List<RowRange>>> requests) {
-    return CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new))
-        .thenApply(
-            _ -> {
-              List<RowRange> union = new ArrayList<>();
-              for (RowRange range :
-                  requests.stream()
-                      .flatMap(request -> request.join().stream())
-                      .sorted(Comparator.comparingInt(RowRange::start))
-                      .toList()) {
-                if (!union.isEmpty() && range.start() <= union.getLast().end()) {
-                  RowRange last = union.removeLast();
-                  union.add(new RowRange(last.start(), Math.max(last.end(), range.end())));
-                } else {
-                  union.add(range);
-                }
-              }
-              return union;
-            });
-  }
 
   /** Returns the file rows of the ascending {@code sourceRows}, which index {@code fileRows}. */
   public static List<List<RowRange>> selectFileRows(
