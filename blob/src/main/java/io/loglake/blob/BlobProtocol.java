@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /** The calls between blob clients and blob nodes. Reads and writes are binary; the rest is JSON. */
 final class BlobProtocol {
@@ -93,39 +92,33 @@ final class BlobProtocol {
   /** {@code waitReason} names no path, and is empty if the node is ready. */
   record DiskStatus(boolean isAdmitted, boolean lacksUnavailableObject, String waitReason) {}
 
-  /** A response that names its sender. Nodes of an earlier version send null. */
+  /** A response that names its sender. */
   private interface NodeResponse {
-    @Nullable String nodeId();
+    String nodeId();
   }
 
   /**
    * The states of the requested replicas, and facts about their disk.
    *
    * @param reservedBytes the part of {@code availableBytes} that handoff copies leave free
-   * @param lostPaths the requested paths whose loss the disk has accepted; null from an earlier
-   *     version
+   * @param lostPaths the requested paths whose loss the disk has accepted
    * @param isUnverified as in {@link WriteResponse}
    */
   record StatResponse(
       List<ReplicaState> states,
       long availableBytes,
       long reservedBytes,
-      @Nullable String nodeId,
-      @Nullable List<String> lostPaths,
+      String nodeId,
+      List<String> lostPaths,
       boolean isUnverified)
       implements NodeResponse {}
 
   /** {@code isCurrent} is true only if the disk is known not to be rolled back. */
-  record ObjectList(List<ObjectInfo> objects, @Nullable DiskState disk, boolean isCurrent)
+  record ObjectList(List<ObjectInfo> objects, DiskState disk, boolean isCurrent)
       implements NodeResponse {
     @Override
-    public @Nullable String nodeId() {
-      return disk == null ? null : disk.nodeId();
-    }
-
-    /** A node of an earlier version counts as caught up, and records no members. */
-    DiskState getDiskState() {
-      return disk == null ? DiskState.createAnonymous() : disk;
+    public String nodeId() {
+      return disk.nodeId();
     }
   }
 
@@ -138,18 +131,14 @@ final class BlobProtocol {
   record WriteResponse(String nodeId, int memberCount, boolean isUnverified)
       implements NodeResponse {
     static WriteResponse decode(NodeInfo node, byte[] bytes) {
-      return bytes.length == 0
-          ? new WriteResponse(node.nodeId(), 0, false)
-          : decodeResponse(node, bytes, WriteResponse.class);
+      return decodeResponse(node, bytes, WriteResponse.class);
     }
   }
 
   /** Another node may listen at the address of {@code node}, and must not count as both. */
   private static <T> T decodeResponse(NodeInfo node, byte[] bytes, Class<T> responseType) {
     T response = Json.decode(bytes, responseType);
-    if (response instanceof NodeResponse sender
-        && sender.nodeId() != null
-        && !node.nodeId().equals(sender.nodeId())) {
+    if (response instanceof NodeResponse sender && !node.nodeId().equals(sender.nodeId())) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE,
           "Another node answered: address=%s, expectedNodeId=%s, actualNodeId=%s"

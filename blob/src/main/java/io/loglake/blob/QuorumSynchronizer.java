@@ -85,7 +85,7 @@ final class QuorumSynchronizer implements AutoCloseable {
   private void mergeUnregisteredMembers(Map<String, ObjectList> lists) throws IOException {
     Set<String> registeredNodeIds = getRegisteredNodeIds();
     for (ObjectList list : lists.values()) {
-      Map<String, DiskState.Member> members = new HashMap<>(list.getDiskState().members());
+      Map<String, DiskState.Member> members = new HashMap<>(list.disk().members());
       members.keySet().removeAll(registeredNodeIds);
       DiskState state = disk.getState();
       if (!state.mergeMembers(members).equals(state)) {
@@ -100,15 +100,11 @@ final class QuorumSynchronizer implements AutoCloseable {
   private boolean containsAllMarkers(Map<String, ObjectList> lists) {
     DiskState state = disk.getState();
     List<DiskState> sources =
-        lists.values().stream()
-            .map(ObjectList::getDiskState)
-            .filter(DiskState::hasMarkers)
-            .toList();
+        lists.values().stream().map(ObjectList::disk).filter(DiskState::hasMarkers).toList();
     // A peer that does not count this node yet still acknowledges markers for a smaller majority.
     boolean isKnownToPeers =
         placement.isLargeCluster()
-            || lists.values().stream()
-                .allMatch(list -> list.disk() == null || list.disk().members().containsKey(nodeId));
+            || lists.values().stream().allMatch(list -> list.disk().members().containsKey(nodeId));
     return isKnownToPeers
         && (2 * sources.size() >= state.getMemberIds().size()
             || (state.isFirstDiskOfNode(sources)

@@ -339,25 +339,10 @@ final class ReplicaBackfill implements AutoCloseable {
             nodeId,
             maxPeerCount,
             node -> node.state() != NodeInfo.State.DOWN && !node.nodeId().equals(nodeId)),
-        node -> fetchShare(node, self),
+        node ->
+            BlobProtocol.callJson(client, node, BlobProtocol.LIST_SHARE, self, ObjectList.class),
         _ -> isVerifiedByCatalog || disk.getState().isCaughtUp(),
         PEER_TIMEOUT);
-  }
-
-  /** A {@code peer} without a disk id runs an earlier version, which can only list all objects. */
-  private CompletableFuture<ObjectList> fetchShare(NodeInfo peer, NodeInfo self) {
-    if (!peer.getBlobDiskId().isEmpty()) {
-      return BlobProtocol.callJson(client, peer, BlobProtocol.LIST_SHARE, self, ObjectList.class);
-    }
-    return BlobProtocol.callJson(client, peer, BlobProtocol.LIST, "", ObjectList.class)
-        .thenApply(
-            list ->
-                new ObjectList(
-                    list.objects().stream().filter(this::isInShare).toList(), list.disk(), false));
-  }
-
-  private boolean isInShare(ObjectInfo object) {
-    return BlobProtocol.isMarker(object.path()) || placement.isPrimaryTarget(object.path(), nodeId);
   }
 
   private List<DiskState> fetchSampledStates() throws InterruptedException {
@@ -365,7 +350,7 @@ final class ReplicaBackfill implements AutoCloseable {
   }
 
   private static List<DiskState> getDiskStates(Map<String, ObjectList> lists) {
-    return lists.values().stream().map(ObjectList::getDiskState).toList();
+    return lists.values().stream().map(ObjectList::disk).toList();
   }
 
   private void copyReplicas(List<ObjectInfo> missingObjects) {

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -88,7 +87,7 @@ final class ReplicaCensus {
         continue;
       }
       hasAdmittedNode |= !response.isUnverified();
-      lostPaths.addAll(Objects.requireNonNullElse(response.lostPaths(), List.of()));
+      lostPaths.addAll(response.lostPaths());
       List<String> nodePaths = pathsByNode.get(node);
       for (int index = 0; index < nodePaths.size(); index++) {
         switch (response.states().get(index)) {

@@ -217,7 +217,7 @@ final class StoreListing {
     boolean usesMarkers = areMarkersInUse(prefix, lists);
     int unverifiedCount = 0;
     for (var entry : Maps.filterKeys(lists, nodeIds::contains).entrySet()) {
-      DiskState state = entry.getValue().getDiskState();
+      DiskState state = entry.getValue().disk();
       // A blank disk that meets no peer in an emptied catalog reports that it has caught up.
       String expectedDiskId = expectedDiskIdsByNodeId.getOrDefault(entry.getKey(), "");
       boolean isReplaced = !expectedDiskId.isEmpty() && !expectedDiskId.equals(state.diskId());
@@ -251,9 +251,7 @@ final class StoreListing {
       Map<String, String> expectedDiskIdsByNodeId,
       Map<String, ObjectList> lists) {
     Set<String> diskIds =
-        lists.values().stream()
-            .map(list -> list.getDiskState().diskId())
-            .collect(Collectors.toSet());
+        lists.values().stream().map(list -> list.disk().diskId()).collect(Collectors.toSet());
     return Sets.intersection(
         nodeIds,
         Maps.filterValues(
@@ -271,7 +269,7 @@ final class StoreListing {
       Set<String> expectedNodeIds, Map<String, ObjectList> lists) {
     DiskState merged = DiskState.createAnonymous();
     for (ObjectList list : lists.values()) {
-      merged = merged.mergeMembers(list.getDiskState().members());
+      merged = merged.mergeMembers(list.disk().members());
     }
     return Sets.union(
         merged.getMemberIds(), Sets.difference(expectedNodeIds, merged.members().keySet()));

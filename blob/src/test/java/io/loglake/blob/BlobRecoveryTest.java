@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import io.loglake.blob.BlobProtocol.WritePart;
 import io.loglake.core.Futures;
-import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
@@ -337,26 +336,6 @@ class BlobRecoveryTest {
 
     waitUntil(() -> isSuccessful(cluster.store.writeObject("catalog-backups/1", new byte[1])));
     assertThat(listFromQuorum("catalog-backups/")).containsExactly("catalog-backups/1");
-  }
-
-  @Test
-  void emptyDiskCatchesUpFromNodesOfTheEarlierVersion() throws Exception {
-    cluster.settings.put("blob.repair_interval", "1h");
-    startNodes(2);
-    cluster.commitObject("a");
-    byte[] listing = Json.encode(Map.of("objects", List.of(new ObjectInfo("a", 10_000))));
-    for (int node = 0; node < 2; node++) {
-      var server = cluster.getServer(node);
-      server.registerHandler(
-          BlobProtocol.LIST_SHARE,
-          _ -> CompletableFuture.failedFuture(new UnsupportedOperationException()));
-      server.registerHandler(BlobProtocol.LIST, _ -> CompletableFuture.completedFuture(listing));
-      cluster.registerNode(node, server.getAddress(), NodeInfo.State.UP, Map.of());
-    }
-
-    cluster.startNode(2);
-    cluster.waitUntilReady();
-    assertThat(cluster.listHolders("a")).contains(2);
   }
 
   private static boolean isSuccessful(CompletableFuture<?> operation) {

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,12 +63,7 @@ final class KafkaPeers {
       boolean isFull,
       boolean isNearlyFull,
       Set<String> unreachableNodeIds,
-      Set<String> writerUnreachableNodeIds) {
-    /** Earlier versions send no {@code writerUnreachableNodeIds}. */
-    Status {
-      writerUnreachableNodeIds = Objects.requireNonNullElse(writerUnreachableNodeIds, Set.of());
-    }
-  }
+      Set<String> writerUnreachableNodeIds) {}
 
   private record ExchangeRequest(String nodeId, Status status) {}
 
@@ -169,7 +163,7 @@ final class KafkaPeers {
       return;
     }
     recentEchoNodeIds.add(peer.nodeId());
-    // The empty echo fails on an earlier version, which serves neither method.
+    // If the empty echo fails too, the size of the packets is not the cause.
     var _ =
         rpcClient
             .call(peer.rpcAddress(), ECHO, new byte[0], PROBE_TIMEOUT)

@@ -7,7 +7,6 @@ import io.loglake.kafka.log.InSyncHistory;
 import io.loglake.kafka.log.LogDirectory.LogEnd;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -107,7 +106,7 @@ class LeaderElectionTest {
   }
 
   @Test
-  void comparesTheLogsOfAnEarlierVersionWithinOneEpoch() {
+  void comparesLogsWithoutEpochStartsWithinOneEpoch() {
     assertThat(selectLeader(encodeWithoutEpochStarts(3, 20), encodeWithoutEpochStarts(3, 10)))
         .contains(1);
     assertThat(selectLeader(encodeWithoutEpochStarts(3, 20), encodeWithoutEpochStarts(4, 10)))
@@ -115,9 +114,7 @@ class LeaderElectionTest {
   }
 
   private static byte[] encodeWithoutEpochStarts(int leaderEpoch, long nextOffset) {
-    return "{\"leaderEpoch\":%d,\"nextOffset\":%d}"
-        .formatted(leaderEpoch, nextOffset)
-        .getBytes(StandardCharsets.UTF_8);
+    return Json.encode(new LogEnd(leaderEpoch, nextOffset, false, 0, List.of()));
   }
 
   private static Optional<Integer> selectLeader(byte[] first, byte[] second) {

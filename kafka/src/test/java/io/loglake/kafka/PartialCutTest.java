@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.ErrorCode;
-import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
@@ -19,7 +18,6 @@ import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RpcOptions;
 import io.loglake.testing.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -190,17 +188,6 @@ class PartialCutTest {
     assertThat(runChecks(100)).isEmpty();
     isOnlyInSyncReplica = false;
     assertThat(runChecks(1)).containsExactly("b");
-  }
-
-  @Test
-  void decodesTheStatusOfAnEarlierVersion() {
-    byte[] response =
-        """
-        {"isRunning":true,"isFull":false,"isNearlyFull":false,"unreachableNodeIds":["a"]}"""
-            .getBytes(StandardCharsets.UTF_8);
-
-    assertThat(Json.decode(response, KafkaPeers.Status.class))
-        .isEqualTo(new KafkaPeers.Status(true, false, false, Set.of("a"), Set.of()));
   }
 
   /** Returns once each node has received the final status of all others. */

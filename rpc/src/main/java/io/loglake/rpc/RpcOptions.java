@@ -25,7 +25,7 @@ public record RpcOptions(
    * Increases with each release that a rolling restart cannot upgrade to. Programs of different
    * versions refuse each other's connections.
    */
-  public static final int COMPATIBILITY_VERSION = 4;
+  public static final int COMPATIBILITY_VERSION = 5;
 
   public static final Setting<Duration> SILENCE_TIMEOUT =
       Setting.ofDuration(

@@ -24,7 +24,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -76,14 +75,14 @@ public final class LogDirectory {
    *
    * @param isIncomplete whether the replica may lack records that it acknowledged
    * @param highWatermark every record below this offset is committed
-   * @param epochStarts null if the node runs an earlier version
+   * @param epochStarts the first offset of each leader epoch that is known
    */
   public record LogEnd(
       int leaderEpoch,
       long nextOffset,
       boolean isIncomplete,
       long highWatermark,
-      @Nullable List<EpochEntry> epochStarts) {
+      List<EpochEntry> epochStarts) {
     public static final Comparator<LogEnd> ORDER =
         Comparator.comparingInt(LogEnd::leaderEpoch).thenComparingLong(LogEnd::nextOffset);
 
@@ -106,7 +105,7 @@ public final class LogDirectory {
 
     /** Returns -1 if the epoch is unknown. */
     int findEpoch(long offset) {
-      return SegmentFiles.findEpoch(Objects.requireNonNullElse(epochStarts, List.of()), offset);
+      return SegmentFiles.findEpoch(epochStarts, offset);
     }
   }
 

@@ -128,7 +128,7 @@ public final class LogTailRecovery {
     // Two logs diverge where one of them begins an epoch.
     for (long offset :
         Stream.of(localEnd, peerEnd)
-            .flatMap(end -> Stream.ofNullable(end.epochStarts()).flatMap(List::stream))
+            .flatMap(end -> end.epochStarts().stream())
             .map(EpochEntry::startOffset)
             .filter(start -> start >= localEnd.highWatermark() && start < localEnd.nextOffset())
             .filter(start -> localEnd.findEpoch(start) != peerEnd.findEpoch(start))

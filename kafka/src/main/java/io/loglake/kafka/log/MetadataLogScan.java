@@ -218,6 +218,6 @@ final class MetadataLogScan {
   }
 
   private static LogDirectory.LogEnd createEnd(int leaderEpoch, long nextOffset) {
-    return new LogDirectory.LogEnd(leaderEpoch, nextOffset, false, 0, null);
+    return new LogDirectory.LogEnd(leaderEpoch, nextOffset, false, 0, List.of());
   }
 }

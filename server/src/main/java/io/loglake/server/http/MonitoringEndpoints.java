@@ -18,7 +18,7 @@ public final class MonitoringEndpoints {
   /** A header of {@code /ready}, present while the catalog needs a restore. */
   public static final String NEEDS_RESTORE_HEADER = "LogLake-Needs-Restore";
 
-  /** A header of {@code /ready} with {@link #COMPATIBILITY_VERSION}. Commit 48cf409 has none. */
+  /** A header of {@code /ready} with {@link #COMPATIBILITY_VERSION}. Release 0.1.1 has none. */
   public static final String COMPATIBILITY_HEADER = "LogLake-Compatibility-Version";
 
   public static final int COMPATIBILITY_VERSION = RpcOptions.COMPATIBILITY_VERSION;
