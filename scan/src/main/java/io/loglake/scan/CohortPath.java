@@ -1,11 +1,8 @@
 package io.loglake.scan;
 
 import io.loglake.cache.dictionary.KeyOrder;
-import io.loglake.cache.segment.KeyOrdinals;
-import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
@@ -19,13 +16,11 @@ import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.SemiJoins;
 import io.loglake.scan.filter.Cohort;
 import io.loglake.scan.filter.CohortFilter;
-import io.loglake.scan.filter.ScanFilter;
-import io.loglake.scan.filter.Selection;
+import io.loglake.scan.task.KernelDriver;
 import io.loglake.scan.task.ReleasingStream;
 import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanScope;
 import io.loglake.scan.task.ScanTask;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -108,8 +103,10 @@ final class CohortPath {
       Map<Shard, CohortFilter> filters =
           task.isLookup()
               ? null
-              : task.tryRunKernel(
-                  Counter.PATH_AGGREGATE, () -> scanMembers(task, isExcluded, memory));
+              : KernelDriver.tryRun(
+                  task,
+                  Counter.PATH_AGGREGATE,
+                  () -> KernelDriver.runKernel(task, new CohortKernel(task, isExcluded, memory)));
       if (filters != null) {
         return (shard, ordinals) ->
             filters.getOrDefault(shard, new CohortFilter(ordinals, isExcluded));
@@ -121,37 +118,6 @@ final class CohortPath {
       filter.addKeys(keys, shard.buckets());
       return filter;
     };
-  }
-
-  /** Marks the ordinals of the keys of {@code task}, without decoding a key. */
-  private static Map<Shard, CohortFilter> scanMembers(
-      ScanTask task, boolean isExcluded, MemoryAccount memory) {
-    List<Column> columns =
-        task.getConditions().stream()
-            .flatMap(condition -> condition.getColumns().stream())
-            .distinct()
-            .toList();
-    task.recordColumnUse(columns);
-    Map<Shard, CohortFilter> filters = new HashMap<>();
-    for (Shard shard : task.shards) {
-      ScanFilter rows = task.createFilter(shard);
-      try (ScanTask.ShardReader reader = task.openShard(shard, columns)) {
-        KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view().getShard());
-        memory.reserve(ordinals.getLimit() / Byte.SIZE);
-        CohortFilter filter = new CohortFilter(ordinals, isExcluded);
-        for (SegmentReader segment : reader.segments()) {
-          Selection selection = rows.selectForRowBitmap(segment);
-          task.recordRows(segment, selection);
-          if (!selection.isEmpty()) {
-            filter.addRows(segment, selection);
-          }
-          segment.close();
-        }
-        task.recordFiles(reader);
-        filters.put(shard, filter);
-      }
-    }
-    return filters;
   }
 
   private static Batch materializeRows(ShardSource source, PlanNode plan, MemoryAccount memory) {

@@ -18,6 +18,7 @@ import io.loglake.scan.filter.UsageTracker;
 import io.loglake.scan.task.ScanResources;
 import io.loglake.scan.task.ScanScope;
 import io.loglake.scan.task.ScanTask;
+import io.loglake.scan.task.Split;
 import io.loglake.workload.profile.ColumnRoles;
 import io.loglake.workload.profile.RowGenerator;
 import io.loglake.workload.profile.TableProfile;
@@ -118,9 +119,10 @@ public final class FilterBenchmark {
 
   private static void selectRows(PlanNode plan, ScanScope scope) {
     ScanTask task = scope.createTask(scope.tryMatchPipeline(plan));
-    ScanFilter filter = task.createFilter(SHARDS.getFirst());
-    try (ScanTask.ShardReader shard = task.openShard(SHARDS.getFirst(), List.of())) {
-      for (SegmentReader segment : shard.segments()) {
+
+    try (Split split = task.getSplitLoader().loadSplit(SHARDS.getFirst(), List.of())) {
+      ScanFilter filter = split.getFilter();
+      for (SegmentReader segment : split.getSegments()) {
         filter.selectRows(segment, task.context);
         segment.close();
       }

@@ -1,9 +1,10 @@
 package io.loglake.scan.aggregate;
 
+import static io.loglake.core.ShortLists.allMatch;
+
 import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
-import io.loglake.core.table.Shard;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
@@ -20,8 +21,10 @@ import io.loglake.scan.filter.ScanFilter;
 import io.loglake.scan.filter.Selection;
 import io.loglake.scan.group.Grouping;
 import io.loglake.scan.group.RangeBatch;
+import io.loglake.scan.task.Kernel;
+import io.loglake.scan.task.KernelDriver;
 import io.loglake.scan.task.ScanTask;
-import io.loglake.scan.task.ScanTask.ShardReader;
+import io.loglake.scan.task.Split;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -37,10 +40,14 @@ import org.jspecify.annotations.Nullable;
  * Computes any aggregate over a scan, and streams its result. Its cost is per run wherever the
  * filter and the groups are constant in a run.
  */
-final class AggregateKernel implements BatchStream {
+final class AggregateKernel implements Kernel<BatchStream>, BatchStream {
   private final ScanTask task;
+  private final PlanNode.Aggregate aggregate;
   private final MemoryAccount memory;
+  private final RangeCursor cursor;
   private final Grouping grouping;
+  private final List<Column> columns;
+  private final boolean readsVariableWidth;
 
   /** If present, it collects the result, and {@link #grouping} only finds the mixed runs. */
   private final @Nullable DistinctRows distinctRows;
@@ -55,7 +62,7 @@ final class AggregateKernel implements BatchStream {
   /** The memory for one decoded batch of the widest column, and for the bitmaps of the clauses. */
   private long reservedBytes;
 
-  private int shardIndex;
+  private int splitIndex;
   private int segmentIndex;
   private int segmentCount;
   private int nextGroup;
@@ -74,6 +81,7 @@ final class AggregateKernel implements BatchStream {
 
   private AggregateKernel(ScanTask task, PlanNode.Aggregate aggregate, MemoryAccount memory) {
     this.task = task;
+    this.aggregate = aggregate;
     this.memory = memory;
     List<Expression> outputs = task.pipeline.outputs();
     List<Expression> groups = aggregate.groupColumns().stream().map(outputs::get).toList();
@@ -81,6 +89,19 @@ final class AggregateKernel implements BatchStream {
     distinctRows =
         aggregate.calls().isEmpty() ? DistinctRows.tryCreate(task, groups, memory) : null;
     aggregate.calls().forEach(this::addMeasure);
+    columns =
+        Stream.of(
+                grouping.getColumns(),
+                measures.stream().flatMap(Measure::getColumns),
+                Stream.concat(
+                        task.getConditions().stream(),
+                        clauses.values().stream().flatMap(clause -> clause.conditions.stream()))
+                    .flatMap(condition -> condition.getColumns().stream()))
+            .flatMap(Function.identity())
+            .distinct()
+            .toList();
+    readsVariableWidth = !allMatch(columns, column -> column.type().isLongBacked());
+    cursor = task.resources.takeBuffers(RangeCursor.class, RangeCursor::new);
   }
 
   private void addMeasure(AggregateCall call) {
@@ -125,14 +146,7 @@ final class AggregateKernel implements BatchStream {
   static BatchStream computeRows(ScanTask task, PlanNode.Aggregate aggregate) {
     MemoryAccount memory = MemoryAccount.createForKernel(task.context);
     try {
-      AggregateKernel kernel = new AggregateKernel(task, aggregate, memory);
-      kernel.addShards();
-      if (kernel.ranked != null
-          && kernel.ranked.tryCreateBounds(aggregate, kernel.grouping) instanceof Batch bounds) {
-        memory.close();
-        return BatchStream.of(bounds.rowCount() == 0 ? List.of() : List.of(bounds));
-      }
-      return kernel;
+      return KernelDriver.runKernel(task, new AggregateKernel(task, aggregate, memory));
     } catch (RuntimeException failure) {
       memory.close();
       throw failure;
@@ -153,51 +167,44 @@ final class AggregateKernel implements BatchStream {
     };
   }
 
-  private void addShards() {
-    List<Column> columns =
-        Stream.of(
-                grouping.getColumns(),
-                measures.stream().flatMap(Measure::getColumns),
-                Stream.concat(
-                        task.getConditions().stream(),
-                        clauses.values().stream().flatMap(clause -> clause.conditions.stream()))
-                    .flatMap(condition -> condition.getColumns().stream()))
-            .flatMap(Function.identity())
-            .distinct()
-            .toList();
-    task.recordColumnUse(columns);
-    boolean readsVariableWidth = !columns.stream().allMatch(column -> column.type().isLongBacked());
-    RangeCursor cursor = task.resources.takeBuffers(RangeCursor.class, RangeCursor::new);
-    for (shardIndex = 0; shardIndex < task.shards.size(); shardIndex++) {
-      Shard shard = task.shards.get(shardIndex);
-      ScanFilter filter = task.createFilter(shard);
-      try (ShardReader reader = task.openShard(shard, columns)) {
-        KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view().getShard());
-        segmentCount = reader.segments().size();
-
-        for (segmentIndex = 0; segmentIndex < segmentCount; segmentIndex++) {
-          SegmentReader segment = reader.segments().get(segmentIndex);
-          long sizeBytes =
-              (readsVariableWidth
-                      ? (long) RangeCursor.BATCH_ROW_COUNT * segment.getWidestColumnBytes()
-                      : 0)
-                  + Math.max(0, clauses.size() - 1L) * segment.getRuns().getRowCount() / Byte.SIZE;
-          memory.reserve(Math.max(0, sizeBytes - reservedBytes));
-          reservedBytes = Math.max(reservedBytes, sizeBytes);
-          addSegment(cursor, ordinals, segment, filter.selectForRowBitmap(segment));
-          segment.close();
-        }
-        task.recordFiles(reader);
-      }
-      measures.forEach(Measure::finishShard);
-      grouping.finishShard();
-    }
-    task.resources.returnBuffers(cursor, 0);
-    measures.forEach(measure -> measure.ensureGroups(grouping.getGroupLimit()));
+  @Override
+  public List<Column> listColumns() {
+    return columns;
   }
 
-  private void addSegment(
-      RangeCursor cursor, KeyOrdinals ordinals, SegmentReader segment, Selection selection) {
+  @Override
+  public void addSplit(Split split) {
+    KeyOrdinals ordinals = split.getOrdinals();
+    segmentCount = split.getSegments().size();
+    for (segmentIndex = 0; segmentIndex < segmentCount; segmentIndex++) {
+      SegmentReader segment = split.getSegments().get(segmentIndex);
+      long sizeBytes =
+          (readsVariableWidth
+                  ? (long) RangeCursor.BATCH_ROW_COUNT * segment.getWidestColumnBytes()
+                  : 0)
+              + Math.max(0, clauses.size() - 1L) * segment.getRuns().getRowCount() / Byte.SIZE;
+      memory.reserve(Math.max(0, sizeBytes - reservedBytes));
+      reservedBytes = Math.max(reservedBytes, sizeBytes);
+      addSegment(ordinals, segment, split.getFilter().selectForRowBitmap(segment));
+      segment.close();
+    }
+    measures.forEach(Measure::finishShard);
+    grouping.finishShard();
+    splitIndex++;
+  }
+
+  @Override
+  public BatchStream finish() {
+    task.resources.returnBuffers(cursor, 0);
+    measures.forEach(measure -> measure.ensureGroups(grouping.getGroupLimit()));
+    if (ranked != null && ranked.tryCreateBounds(aggregate, grouping) instanceof Batch bounds) {
+      memory.close();
+      return BatchStream.of(bounds.rowCount() == 0 ? List.of() : List.of(bounds));
+    }
+    return this;
+  }
+
+  private void addSegment(KeyOrdinals ordinals, SegmentReader segment, Selection selection) {
     task.recordRows(segment, selection);
     if (selection.isEmpty()) {
       return;
@@ -276,8 +283,8 @@ final class AggregateKernel implements BatchStream {
     // Later segments have other times, so a group of one time bin grows only in the first.
     filter.updateLimit(
         grouping.getGroupLimit(),
-        task.shards.size() / (shardIndex + (segmentIndex + segmentFraction) / segmentCount),
-        task.shards.size() / (shardIndex + (segmentIndex == 0 ? segmentFraction : 1)));
+        task.shards.size() / (splitIndex + (segmentIndex + segmentFraction) / segmentCount),
+        task.shards.size() / (splitIndex + (segmentIndex == 0 ? segmentFraction : 1)));
     if (filter.omitsRows()) {
       measures.retainAll(measure.listMeasures());
       clauses.values().forEach(clause -> clause.measures.retainAll(measure.listMeasures()));
@@ -303,12 +310,12 @@ final class AggregateKernel implements BatchStream {
         Math.min(
             groupCount - nextGroup,
             Batches.computeRowLimit((memory.getUsedBytes() - reservedBytes) / groupCount));
-    List<ColumnVector> columns = grouping.decodeGroups(Batches.createRange(nextGroup, count));
+    List<ColumnVector> vectors = grouping.decodeGroups(Batches.createRange(nextGroup, count));
     for (Measure measure : measures) {
-      columns.add(measure.getResults(nextGroup, count));
+      vectors.add(measure.getResults(nextGroup, count));
     }
     nextGroup += count;
-    return new Batch(columns, count);
+    return new Batch(vectors, count);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.rows.RowPath;
+import io.loglake.scan.task.KernelDriver;
 import io.loglake.scan.task.ResultMemory;
 import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanScope;
@@ -31,7 +32,7 @@ public final class AggregatePath {
     BatchStream rows =
         task.isLookupOnWideColumns() || isLookupWithWideOutputs(task)
             ? null
-            : task.tryRunKernel(Counter.PATH_AGGREGATE, () -> computeRows(task, aggregate));
+            : KernelDriver.tryRun(task, Counter.PATH_AGGREGATE, () -> computeRows(task, aggregate));
     return rows == null
             && isSingleDistinctCount(aggregate)
             && pipeline.outputs().stream().allMatch(Expressions::isDeterministic)

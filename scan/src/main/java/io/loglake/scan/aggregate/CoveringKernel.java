@@ -10,13 +10,11 @@ import io.loglake.cache.dictionary.ValueDictionary;
 import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
-import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.memory.MemoryAccount;
-import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
@@ -29,10 +27,12 @@ import io.loglake.scan.covering.GroupCounts;
 import io.loglake.scan.covering.TimeGroups;
 import io.loglake.scan.filter.BlockName;
 import io.loglake.scan.filter.Condition;
+import io.loglake.scan.task.Kernel;
 import io.loglake.scan.task.KernelDeclinedException;
+import io.loglake.scan.task.KernelDriver;
 import io.loglake.scan.task.ResultMemory;
 import io.loglake.scan.task.ScanTask;
-import io.loglake.scan.task.ScanTask.ShardReader;
+import io.loglake.scan.task.Split;
 import io.loglake.scan.task.TimeBinning;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * most one condition, on a coded column, and groups by a coded column or time bins, by the key, or
  * by both.
  */
-public final class CoveringKernel {
+public final class CoveringKernel implements Kernel<Batch> {
   private static final int BYTES_PER_GROUP = 48;
   private static final int[] NULL_RANGE = {
     ValueDictionary.NULL_CODE, ValueDictionary.NULL_CODE + 1
@@ -70,6 +70,9 @@ public final class CoveringKernel {
   private final boolean countsKeys;
   private final GroupCounts result = new GroupCounts();
   private final List<ColumnVector> keyParts = new ArrayList<>();
+  private final ResultMemory resultMemory;
+  private final CoveringScan.Query query;
+  private final CoveringScan scan;
   private long rowCount;
 
   /** A GROUP BY expression: a coded column, time bins or, with neither, the bucket key. */
@@ -86,17 +89,21 @@ public final class CoveringKernel {
   private CoveringKernel(
       ScanTask task,
       PlanNode.Aggregate aggregate,
+      List<KernelCall> calls,
       List<Dimension> dimensions,
-      Column indexedColumn) {
+      Column indexedColumn,
+      EntryGroups groups,
+      MemoryAccount memory,
+      ResultMemory resultMemory) {
     this.task = task;
-    memory = MemoryAccount.createForKernel(task.context);
+    this.memory = memory;
+    this.resultMemory = resultMemory;
     this.aggregate = aggregate;
     this.dimensions = dimensions;
     this.indexedColumn = indexedColumn;
     condition = task.getConditions().isEmpty() ? null : task.getConditions().getFirst();
-    calls = mapList(aggregate.calls(), call -> KernelCall.match(task, call));
-    valueColumns =
-        calls.stream().flatMap(call -> Stream.ofNullable(call.column())).distinct().toList();
+    this.calls = calls;
+    valueColumns = listValueColumns(calls);
     statistics =
         valueColumns.stream()
             .map(column -> new ColumnStatistics(column, memory))
@@ -107,20 +114,28 @@ public final class CoveringKernel {
       }
     }
     isByKey = anyMatch(dimensions, Dimension::isKey);
-    countsKeys = anyMatch(calls, call -> call.kind() == KernelCall.Kind.KEY_COUNT);
+    countsKeys = countsKeys(calls);
+    query = new CoveringScan.Query(task.getTimes(), groups, valueColumns);
+    scan = task.resources.takeBuffers(CoveringScan.class, CoveringScan::new);
+  }
+
+  private static List<Column> listValueColumns(List<KernelCall> calls) {
+    return calls.stream().flatMap(call -> Stream.ofNullable(call.column())).distinct().toList();
+  }
+
+  private static boolean countsKeys(List<KernelCall> calls) {
+    return anyMatch(calls, call -> call.kind() == KernelCall.Kind.KEY_COUNT);
   }
 
   /** Returns null if {@code aggregate} has another shape, or one that is not worth an index. */
   public static @Nullable Batch tryComputeRows(
       ScanTask task, PlanNode.Aggregate aggregate, ResultMemory resultMemory) {
+    List<KernelCall> calls = mapList(aggregate.calls(), call -> KernelCall.match(task, call));
     if (task.restrictsKeys()
         || task.getConditions().size() > 1
         || !allMatch(task.getConditions(), Condition::isOnCodes)
-        || anyMatch(
-            aggregate.calls(),
-            call ->
-                call.filterColumn() >= 0
-                    || KernelCall.match(task, call).kind() == KernelCall.Kind.OTHER)) {
+        || anyMatch(aggregate.calls(), call -> call.filterColumn() >= 0)
+        || anyMatch(calls, call -> call.kind() == KernelCall.Kind.OTHER)) {
       return null;
     }
     List<Dimension> dimensions = new ArrayList<>();
@@ -141,15 +156,32 @@ public final class CoveringKernel {
         || !hasCodesBelow(task, indexedColumn.get(), CoveringIndex.INDEXED_CODE_LIMIT)) {
       return null;
     }
-    CoveringKernel kernel = new CoveringKernel(task, aggregate, dimensions, indexedColumn.get());
-    BlockName shape = kernel.describeShape();
-    if (kernel.dimensions.size() > (kernel.isByKey ? 2 : 1)
-        || (kernel.isByKey && kernel.countsKeys)
-        || !task.recordUse(shape)) {
+    boolean isByKey = anyMatch(dimensions, Dimension::isKey);
+    BlockName shape =
+        BlockName.of(
+            task.pipeline.scan().tableId(),
+            indexedColumn.get().fieldId(),
+            dimensions,
+            mapList(listValueColumns(calls), Column::fieldId));
+    if (dimensions.size() > (isByKey ? 2 : 1)
+        || (isByKey && countsKeys(calls))
+        || !task.recordUse(shape)
+        || !(tryCreateGroups(task, dimensions, indexedColumn.get())
+            instanceof EntryGroups groups)) {
       return null;
     }
-    try (kernel.memory) {
-      return kernel.computeRows(resultMemory);
+    try (MemoryAccount memory = MemoryAccount.createForKernel(task.context)) {
+      return KernelDriver.runKernel(
+          task,
+          new CoveringKernel(
+              task,
+              aggregate,
+              calls,
+              dimensions,
+              indexedColumn.get(),
+              groups,
+              memory,
+              resultMemory));
     } catch (KernelDeclinedException | ArithmeticException _) {
       task.resources.usage.suspendIndexing(task.table, shape);
       return null;
@@ -178,47 +210,29 @@ public final class CoveringKernel {
         && dictionary.getCodeLimit() <= codeLimit;
   }
 
-  private BlockName describeShape() {
-    return BlockName.of(
-        task.pipeline.scan().tableId(),
-        indexedColumn.fieldId(),
-        dimensions,
-        mapList(valueColumns, Column::fieldId));
+  @Override
+  public List<Column> listColumns() {
+    return Stream.of(
+            Stream.of(indexedColumn),
+            dimensions.stream().flatMap(Dimension::getColumns),
+            valueColumns.stream())
+        .flatMap(Function.identity())
+        .distinct()
+        .toList();
   }
 
-  private @Nullable Batch computeRows(ResultMemory resultMemory) {
-    List<Column> columns =
-        Stream.of(
-                Stream.of(indexedColumn),
-                dimensions.stream().flatMap(Dimension::getColumns),
-                valueColumns.stream())
-            .flatMap(Function.identity())
-            .distinct()
-            .toList();
-    task.recordColumnUse(columns);
-    // A reader holds no block before its first use, and the loop below closes it after that.
-    List<ShardReader> shards = mapList(task.shards, shard -> task.openShard(shard, columns));
-    EntryGroups groups = createGroups(shards);
-    if (groups == null) {
-      return null;
-    }
-    CoveringScan.Query query = new CoveringScan.Query(task.getTimes(), groups, valueColumns);
-    CoveringScan scan = task.resources.takeBuffers(CoveringScan.class, CoveringScan::new);
-    for (ShardReader shard : shards) {
-      try (shard) {
-        addShard(scan, query, shard);
-      }
-    }
+  @Override
+  public Batch finish() {
     if (!isByKey) {
       scan.drainGroups(query, result);
     }
     task.resources.returnBuffers(scan, scan.getSizeBytes());
-    shards.forEach(task::recordFiles);
-    task.context.addCount(QueryContext.Counter.ROWS_SCANNED, rowCount);
-    return buildBatch(groups, resultMemory);
+    task.context.addCount(Counter.ROWS_SCANNED, rowCount);
+    return buildBatch(query.groups());
   }
 
-  private @Nullable EntryGroups createGroups(List<ShardReader> shards) {
+  private static @Nullable EntryGroups tryCreateGroups(
+      ScanTask task, List<Dimension> dimensions, Column indexedColumn) {
     for (Dimension dimension : dimensions) {
       if (dimension.column instanceof Column column) {
         ValueDictionary dictionary = task.getDictionaries().getDictionary(column);
@@ -227,28 +241,17 @@ public final class CoveringKernel {
             : new ColumnGroups(column, dictionary);
       }
       if (dimension.binning instanceof TimeBinning bin) {
-        long minMillis = Long.MAX_VALUE;
-        long maxMillis = Long.MIN_VALUE;
-        for (ShardReader shard : shards) {
-          for (SegmentReader segment : shard.segments()) {
-            minMillis = Math.min(minMillis, segment.getTimeBounds().minMillis());
-            maxMillis = Math.max(maxMillis, segment.getTimeBounds().maxMillis());
-          }
-        }
         return TimeGroups.tryCreate(
-            bin.widthMillis(),
-            bin.originMillis(),
-            new TimeRange(
-                Math.max(minMillis, task.getTimes().minMillis()),
-                Math.min(maxMillis, task.getTimes().maxMillis())));
+            bin.widthMillis(), bin.originMillis(), task.getSplitLoader().findTimeBounds());
       }
     }
     return new EntryGroups.OwnCodes(null);
   }
 
-  private void addShard(CoveringScan scan, CoveringScan.Query query, ShardReader shard) {
-    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(shard.view().getShard());
-    for (SegmentReader segment : shard.segments()) {
+  @Override
+  public void addSplit(Split split) {
+    KeyOrdinals ordinals = split.getOrdinals();
+    for (SegmentReader segment : split.getSegments()) {
       task.context.checkCanceled();
       CoveringIndex index = CoveringIndex.open(segment, ordinals, indexedColumn, false);
       if (index.hasManySeries() && (condition == null || condition.getValues() == null)) {
@@ -273,38 +276,38 @@ public final class CoveringKernel {
             Counter.DECLINED_OVERFLOW, "too many rows for 32-bit counts");
       }
       if (!isByKey) {
-        addValues(scan, query.groups().getGroupLimit());
+        addValues(query.groups().getGroupLimit());
         if (!countsKeys) {
           scan.countRows(query, ordinals, false);
         }
       }
-      updateMemoryUsage(scan);
+      updateMemoryUsage();
     }
     if (isByKey) {
       int[] rowOrdinals = scan.drainKeyGroups(query, ordinals, result);
-      updateMemoryUsage(scan);
+      updateMemoryUsage();
       keyParts.add(ordinals.decodeKeys(rowOrdinals));
-      addValues(scan, result.getCount());
+      addValues(result.getCount());
     } else if (countsKeys) {
       scan.countRows(query, ordinals, true);
     }
   }
 
-  private void updateMemoryUsage(CoveringScan scan) {
+  private void updateMemoryUsage() {
     memory.updateUsage(
         scan.getSizeBytes()
             + BYTES_PER_GROUP * (long) result.getCount()
             + sumLongs(Arrays.asList(statistics), ColumnStatistics::getSizeBytes));
   }
 
-  private void addValues(CoveringScan scan, int groupLimit) {
+  private void addValues(int groupLimit) {
     for (int column = 0; column < statistics.length; column++) {
       statistics[column].reserveGroups(groupLimit);
       scan.drainValues(column, statistics[column]::addValues);
     }
   }
 
-  private Batch buildBatch(EntryGroups groups, ResultMemory resultMemory) {
+  private Batch buildBatch(EntryGroups groups) {
     if (dimensions.isEmpty() && result.getCount() == 0) {
       result.addEmptyGroup();
     }

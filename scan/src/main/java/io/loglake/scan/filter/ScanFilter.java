@@ -1,7 +1,6 @@
 package io.loglake.scan.filter;
 
 import io.loglake.cache.segment.SegmentReader;
-import io.loglake.core.table.Column;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.memory.QueryContext;
@@ -9,7 +8,6 @@ import io.loglake.engine.memory.QueryContext.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +21,6 @@ public record ScanFilter(
     List<CohortFilter> cohorts,
     List<Condition> conditions,
     FilterContext context) {
-  public Stream<Column> getColumns() {
-    return conditions.stream().flatMap(condition -> condition.getColumns().stream());
-  }
 
   /** Applies the whole filter. It may raise a data error for a row that a condition rejects. */
   public Selection selectRows(SegmentReader reader, QueryContext context) {

@@ -13,15 +13,16 @@ import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.ScanFilter;
+import io.loglake.scan.task.Kernel;
 import io.loglake.scan.task.ScanTask;
-import io.loglake.scan.task.ScanTask.ShardReader;
+import io.loglake.scan.task.Split;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Runs a funnel over the shards of a task, in bucket ranges whose state fits the CPU cache. */
-final class FunnelKernel {
+/** Runs a funnel over the splits of a task, in bucket ranges whose state fits the CPU cache. */
+final class FunnelKernel implements Kernel<List<Batch>> {
   /** The target for {@link ShardFunnel#getPartSize}. */
   private static final int PART_SIZE = 14_000;
 
@@ -36,11 +37,13 @@ final class FunnelKernel {
 
   private final ScanTask task;
   private final FunnelQuery query;
-  private final MemoryAccount memory;
+  private final FunnelOutput output;
+  private final FunnelBuffers buffers;
   private final SpanIndexes indexes;
   private final List<SideAggregate> sideAggregates;
   private final PartSizes runPartSizes = new PartSizes();
   private final PartSizes rowPartSizes = new PartSizes();
+  private int splitIndex;
 
   /** The sizes of one path's parts so far, and the selected rows or runs that they came from. */
   private static final class PartSizes {
@@ -48,8 +51,14 @@ final class FunnelKernel {
     double selectedCount = 1;
   }
 
-  FunnelKernel(ScanTask task, FunnelQuery query, MemoryAccount memory) {
-    this.memory = memory;
+  /** {@code bufferMemory} must be empty, and accounts for the pooled buffers alone. */
+  FunnelKernel(
+      ScanTask task,
+      FunnelQuery query,
+      FunnelOutput output,
+      MemoryAccount memory,
+      MemoryAccount bufferMemory) {
+    this.output = output;
     this.task = task;
     this.query = query;
     indexes = new SpanIndexes(task, query);
@@ -58,55 +67,56 @@ final class FunnelKernel {
             .filter(call -> !query.isResult(call))
             .map(call -> new SideAggregate(task, query, call, memory))
             .toList();
+    buffers = task.resources.takeBuffers(FunnelBuffers.class, FunnelBuffers::new);
+    buffers.startQuery(query, bufferMemory, memory);
   }
 
-  /** Adds all units to {@code output}, and returns its rows. */
-  List<Batch> computeRows(FunnelOutput output) {
-    List<Column> columns =
-        Stream.concat(
-                query.getColumns(), sideAggregates.stream().flatMap(SideAggregate::getColumns))
-            .distinct()
-            .toList();
-    task.recordColumnUse(columns);
-    FunnelBuffers buffers = task.resources.takeBuffers(FunnelBuffers.class, FunnelBuffers::new);
-    try (MemoryAccount bufferMemory = MemoryAccount.createForKernel(task.context)) {
-      buffers.startQuery(query, bufferMemory, memory);
-      for (Shard shard : task.shards) {
-        try (ShardReader reader = task.openShard(shard, columns);
-            MemoryAccount shardMemory = MemoryAccount.createForKernel(task.context)) {
-          ShardFunnel funnel = bindShard(shard, reader, buffers, shardMemory);
-          if (funnel instanceof RowFunnel rows
-              && output instanceof LevelCounts counts
-              && counts.ignoresLevelZero()) {
-            List<long[]> otherRows = rows.removeOtherRows();
-            computeParts(shard, reader, funnel, output);
-            if (counts.needsEmptyGroups()) {
-              rows.addEmptyGroups(otherRows, counts, buffers.cursor);
-            }
-          } else {
-            computeParts(shard, reader, funnel, output);
-          }
-          task.recordFiles(reader);
+  @Override
+  public List<Column> listColumns() {
+    return Stream.concat(
+            query.getColumns(), sideAggregates.stream().flatMap(SideAggregate::getColumns))
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public void addSplit(Split split) {
+    try (MemoryAccount splitMemory = MemoryAccount.createForKernel(task.context)) {
+      ShardFunnel funnel = bindSplit(split, splitMemory);
+      if (funnel instanceof RowFunnel rows
+          && output instanceof LevelCounts counts
+          && counts.ignoresLevelZero()) {
+        List<long[]> otherRows = rows.removeOtherRows();
+        computeParts(split, funnel);
+        if (counts.needsEmptyGroups()) {
+          rows.addEmptyGroups(otherRows, counts, buffers.cursor);
         }
+      } else {
+        computeParts(split, funnel);
       }
-      task.context.addCount(Counter.PATH_FUNNEL_STATES, query.writesStates ? 1 : 0);
-      task.resources.returnBuffers(buffers, buffers.finishQuery());
-      return output.finishRows();
     }
+    splitIndex++;
   }
 
-  private ShardFunnel bindShard(
-      Shard shard, ShardReader reader, FunnelBuffers buffers, MemoryAccount memory) {
-    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view().getShard());
-    ScanFilter filter = task.createFilter(shard);
-    if (reader.segments().isEmpty()
-        || !isRowPathCheaper(reader.segments(), ordinals)
-        || !fitsRowPath(shard, reader.segments())) {
-      return new RunFunnel(task, query, filter, ordinals, reader.segments(), buffers.scan, indexes);
+  @Override
+  public List<Batch> finish() {
+    task.context.addCount(Counter.PATH_FUNNEL_STATES, query.writesStates ? 1 : 0);
+    task.resources.returnBuffers(buffers, buffers.finishQuery());
+    return output.finishRows();
+  }
+
+  private ShardFunnel bindSplit(Split split, MemoryAccount memory) {
+    KeyOrdinals ordinals = split.getOrdinals();
+    ScanFilter filter = split.getFilter();
+    if (split.getSegments().isEmpty()
+        || !isRowPathCheaper(split.getSegments(), ordinals)
+        || !fitsRowPath(split.getShard(), split.getSegments())) {
+      return new RunFunnel(
+          task, query, filter, ordinals, split.getSegments(), buffers.scan, indexes);
     }
     task.context.addCount(Counter.PATH_FUNNEL_ROWS, 1);
     return new RowFunnel(
-        task, query, filter, ordinals, reader.segments(), buffers.rowLevels, memory);
+        task, query, filter, ordinals, split.getSegments(), buffers.rowLevels, memory);
   }
 
   /** Decides from the query and from a sample of the runs of the largest of {@code segments}. */
@@ -169,12 +179,11 @@ final class FunnelKernel {
     return sumLongs(segments, segment -> segment.getRuns().getRowCount());
   }
 
-  private void computeParts(
-      Shard shard, ShardReader reader, ShardFunnel funnel, FunnelOutput output) {
-    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view().getShard());
+  private void computeParts(Split split, ShardFunnel funnel) {
+    KeyOrdinals ordinals = split.getOrdinals();
     PartSizes sizes = funnel instanceof RowFunnel ? rowPartSizes : runPartSizes;
     double selectedPerPart = (double) funnel.getSelectedCount() / BucketParts.COUNT;
-    long taskRowCount = task.shards.size() * countRows(reader.segments());
+    long taskRowCount = task.shards.size() * countRows(split.getSegments());
     int partSize = Math.clamp(task.table.getSegmentRows() / 16, 1, PART_SIZE);
     for (int part = 0; part < BucketParts.COUNT; ) {
       int remainingCount = BucketParts.COUNT - part;
@@ -190,10 +199,9 @@ final class FunnelKernel {
       }
       if (output instanceof LevelCounts counts) {
         counts.setProgress(
-            (task.shards.indexOf(shard) + (double) part / BucketParts.COUNT) / task.shards.size(),
-            taskRowCount);
+            (splitIndex + (double) part / BucketParts.COUNT) / task.shards.size(), taskRowCount);
       }
-      UnitResults units = funnel.computePart(shard.buckets(), part);
+      UnitResults units = funnel.computePart(split.getShard().buckets(), part);
       sizes.totalSize += funnel.getPartSize();
       sizes.selectedCount += width * selectedPerPart;
       try (MemoryAccount partMemory = MemoryAccount.createForKernel(task.context)) {

@@ -7,6 +7,7 @@ import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.task.KernelDriver;
 import io.loglake.scan.task.ResultMemory;
 import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanScope;
@@ -38,7 +39,8 @@ public final class FunnelPath {
     ScanTask task = scope.createTask(pipeline);
     return task.isLookupOnWideColumns()
         ? null
-        : task.tryRunKernel(Counter.PATH_FUNNEL, () -> runKernel(scope, task, node, funnel));
+        : KernelDriver.tryRun(
+            task, Counter.PATH_FUNNEL, () -> runKernel(scope, task, node, funnel));
   }
 
   private static PlanNode.@Nullable Aggregate findFunnel(PlanNode node) {
@@ -64,6 +66,7 @@ public final class FunnelPath {
     (outer == null ? outputs : Iterables.concat(outer.conjuncts(), outer.outputs()))
         .forEach(expression -> readColumns.or(Expressions.findColumns(expression)));
     try (MemoryAccount memory = MemoryAccount.createForKernel(task.context);
+        MemoryAccount bufferMemory = MemoryAccount.createForKernel(task.context);
         ResultMemory resultMemory = new ResultMemory(task.context)) {
       FunnelQuery query = new FunnelQuery(task, funnel, readColumns::get, outer != null, memory);
       WeightedAggregate weighted = outer == null ? null : WeightedAggregate.tryCreate(outer, query);
@@ -77,8 +80,8 @@ public final class FunnelPath {
               : outer != null
                   ? outer.createPlan()
                   : new PlanNode.Project(new PlanNode.Input(0, funnel.getOutputTypes()), outputs);
-      return scope.executeOver(
-          plan, resultMemory.openStream(new FunnelKernel(task, query, memory).computeRows(output)));
+      FunnelKernel kernel = new FunnelKernel(task, query, output, memory, bufferMemory);
+      return scope.executeOver(plan, resultMemory.openStream(KernelDriver.runKernel(task, kernel)));
     }
   }
 }

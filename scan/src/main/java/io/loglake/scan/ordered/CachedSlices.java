@@ -11,12 +11,12 @@ import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.QueryContext;
 import io.loglake.scan.filter.Bitmaps;
-import io.loglake.scan.filter.ScanFilter;
 import io.loglake.scan.filter.Selection;
 import io.loglake.scan.funnel.BucketParts;
 import io.loglake.scan.group.ColumnReader;
 import io.loglake.scan.group.RangeBatch;
 import io.loglake.scan.task.ScanTask;
+import io.loglake.scan.task.Split;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -74,20 +74,24 @@ final class CachedSlices implements SliceCursor {
     if (!task.shards.contains(shard)) {
       return List.of();
     }
-    ScanFilter filter = task.createFilter(shard);
+
     List<Column> columns =
-        Stream.concat(scan.columns().stream(), filter.getColumns()).distinct().toList();
-    task.recordColumnUse(columns);
-    ScanTask.ShardReader reader = task.openShard(shard, columns);
+        Stream.concat(
+                scan.columns().stream(),
+                task.getConditions().stream().flatMap(condition -> condition.getColumns().stream()))
+            .distinct()
+            .toList();
+    task.getSplitLoader().recordColumnUse(columns);
+    Split split = task.getSplitLoader().loadSplit(shard, columns);
     closeActions.add(
         () -> {
-          reader.close();
-          task.recordFiles(reader);
+          split.close();
+          split.recordFiles();
         });
-    KeyOrdinals ordinals = task.getDictionaries().getKeyOrdinals(reader.view().getShard());
+    KeyOrdinals ordinals = split.getOrdinals();
     List<SegmentRows> segments = new ArrayList<>();
-    for (SegmentReader segment : reader.segments()) {
-      Selection selection = filter.selectForRowBitmap(segment);
+    for (SegmentReader segment : split.getSegments()) {
+      Selection selection = split.getFilter().selectForRowBitmap(segment);
       task.recordRows(segment, selection);
       if (selection.isEmpty()) {
         segment.close();

@@ -9,9 +9,8 @@ import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.QueryContext.Counter;
-import io.loglake.scan.task.KernelDeclinedException;
+import io.loglake.scan.task.KernelDriver;
 import io.loglake.scan.task.ScanScope;
-import io.loglake.scan.task.ScanTask;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -89,11 +88,7 @@ final class SliceStream implements BatchStream {
                   plan.isAggregated
                       ? KeyedOperator.MAX_CHUNK_ROWS
                       : Batches.computeRowLimit(rows.batch())));
-    } catch (KernelDeclinedException declined) {
-      scope.context().addCount(declined.getReason(), 1);
-    } catch (ArithmeticException _) {
-      scope.context().addCount(Counter.DECLINED_OVERFLOW, 1);
-    } catch (LogLakeException failure) {
+    } catch (RuntimeException failure) {
       recordFailure(failure);
     } finally {
       releasePermit.run();
@@ -102,10 +97,10 @@ final class SliceStream implements BatchStream {
   }
 
   /** Throws {@code failure} unless the generic engine may avoid it. */
-  private void recordFailure(LogLakeException failure) {
+  private void recordFailure(RuntimeException failure) {
     scope.context().checkCanceled();
-    ErrorCode code = failure.getErrorCode();
-    if (ScanTask.findDeclineReason(failure) instanceof Counter reason) {
+    ErrorCode code = LogLakeException.from(failure).getErrorCode();
+    if (KernelDriver.findDeclineReason(failure) instanceof Counter reason) {
       scope.context().addCount(reason, 1);
     } else if (code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE) {
       // The other paths pin one segment at a time, and can do without some unreadable files.

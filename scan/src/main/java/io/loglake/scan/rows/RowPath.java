@@ -13,6 +13,7 @@ import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.SortKey;
 import io.loglake.scan.filter.Condition;
+import io.loglake.scan.task.KernelDriver;
 import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanScope;
 import io.loglake.scan.task.ScanTask;
@@ -80,9 +81,12 @@ public final class RowPath {
       return null;
     }
     OptionalLong cutoff =
-        task.tryRunKernel(
+        KernelDriver.tryRun(
+            task,
             Counter.PATH_LATEST_ROWS,
-            () -> new TimeCutoff(task, order, (int) (sort.offset() + sort.limit())).findTime());
+            () ->
+                KernelDriver.runKernel(
+                    task, new TimeCutoff(task, order, (int) (sort.offset() + sort.limit()))));
     if (cutoff != null && cutoff.isPresent()) {
       Column time = schema.getColumn(schema.timeFieldId());
       List<Column> columns =

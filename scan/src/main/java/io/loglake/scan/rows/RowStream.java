@@ -13,10 +13,9 @@ import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.memory.BatchMemory;
 import io.loglake.scan.filter.Condition;
-import io.loglake.scan.filter.ScanFilter;
 import io.loglake.scan.filter.Selection;
 import io.loglake.scan.task.ScanTask;
-import io.loglake.scan.task.ScanTask.ShardReader;
+import io.loglake.scan.task.Split;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -62,7 +61,7 @@ public final class RowStream implements BatchStream {
   private int pendingRowCount;
   private int pendingRangeCount;
   private int nextShard;
-  private @Nullable ShardCursor cursor;
+  private @Nullable SplitCursor cursor;
 
   /** All rows of earlier shards have been returned, so a retry starts at this shard. */
   private int retryShard;
@@ -89,8 +88,11 @@ public final class RowStream implements BatchStream {
                 task.getConditions().stream().flatMap(condition -> condition.getColumns().stream()))
             .distinct()
             .toList();
-    task.recordColumnUse(
-        expectsFewRows ? List.of(task.schema.getColumn(task.schema.timeFieldId())) : allColumns);
+    task.getSplitLoader()
+        .recordColumnUse(
+            expectsFewRows
+                ? List.of(task.schema.getColumn(task.schema.timeFieldId()))
+                : allColumns);
   }
 
   @Override
@@ -105,7 +107,7 @@ public final class RowStream implements BatchStream {
         hasOutput = true;
         return readyBatches.removeFirst();
       } catch (LogLakeException failure) {
-        if (!task.recoverFrom(failure) || hasOutput) {
+        if (!task.getSplitLoader().recoverFrom(failure) || hasOutput) {
           throw failure;
         }
         close();
@@ -116,7 +118,7 @@ public final class RowStream implements BatchStream {
 
   @Override
   public void close() {
-    closeShard();
+    closeSplit();
     clearPendingBatches();
     readyBatches.clear();
     batchMemory.close();
@@ -153,7 +155,7 @@ public final class RowStream implements BatchStream {
       }
       return true;
     }
-    closeShard();
+    closeSplit();
     if (nextShard == task.shards.size()) {
       return false;
     }
@@ -161,7 +163,7 @@ public final class RowStream implements BatchStream {
       retryShard = nextShard;
       hasOutput = false;
     }
-    cursor = new ShardCursor(task.shards.get(nextShard++));
+    cursor = new SplitCursor(task.shards.get(nextShard++));
     return true;
   }
 
@@ -171,10 +173,10 @@ public final class RowStream implements BatchStream {
     }
   }
 
-  private void closeShard() {
+  private void closeSplit() {
     if (cursor != null) {
-      task.recordFiles(cursor.shard);
-      cursor.shard.close();
+      cursor.split.recordFiles();
+      cursor.split.close();
       cursor = null;
     }
   }
@@ -263,10 +265,9 @@ public final class RowStream implements BatchStream {
     }
   }
 
-  /** The position within one shard. */
-  private final class ShardCursor {
-    private final ShardReader shard;
-    private final ScanFilter filter;
+  /** The position within one split. */
+  private final class SplitCursor {
+    private final Split split;
     private int segmentIndex;
     private @Nullable Selection selection;
     private List<Condition> remainingConditions = List.of();
@@ -279,21 +280,20 @@ public final class RowStream implements BatchStream {
     /** The columns of {@link #unreadParts} that are read from the files' pages. */
     private List<Column> fetchedColumns = List.of();
 
-    ShardCursor(Shard shard) {
-      this.shard = task.openShard(shard, expectsFewRows ? List.of() : allColumns);
-      filter = task.createFilter(shard);
+    SplitCursor(Shard shard) {
+      split = task.getSplitLoader().loadSplit(shard, expectsFewRows ? List.of() : allColumns);
     }
 
-    /** Reads the next rows; returns false at the end of the shard. */
+    /** Reads the next rows; returns false at the end of the split. */
     boolean advance() {
-      if (segmentIndex == shard.segments().size()) {
+      if (segmentIndex == split.getSegments().size()) {
         return false;
       }
-      SegmentReader reader = shard.segments().get(segmentIndex);
+      SegmentReader reader = split.getSegments().get(segmentIndex);
       boolean isFirstBatch = selection == null;
       if (selection == null) {
         remainingConditions = new ArrayList<>();
-        selection = filter.selectWithoutErrors(reader, remainingConditions);
+        selection = split.getFilter().selectWithoutErrors(reader, remainingConditions);
         task.recordRows(reader, selection);
         nextRun = 0;
         rowWeight = Math.clamp(reader.getWidestColumnBytes() / ROW_BYTES, 1, BATCH_ROWS);

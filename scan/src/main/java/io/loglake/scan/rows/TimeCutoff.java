@@ -4,24 +4,25 @@ import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.segment.SegmentReader;
-import io.loglake.core.table.Shard;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.TimeRange;
 import io.loglake.engine.plan.SortKey;
-import io.loglake.scan.filter.ScanFilter;
 import io.loglake.scan.filter.Selection;
+import io.loglake.scan.task.Kernel;
 import io.loglake.scan.task.ScanTask;
-import io.loglake.scan.task.ScanTask.ShardReader;
+import io.loglake.scan.task.Split;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.List;
 import java.util.OptionalLong;
 
 /** Finds the time of the last row that {@code ORDER BY time ... LIMIT n} can return. */
-public final class TimeCutoff {
+public final class TimeCutoff implements Kernel<OptionalLong> {
   private static final int BATCH_ROWS = 4096;
 
   private final ScanTask task;
   private final SortKey order;
   private final int rowCount;
+  private boolean isAbandoned;
 
   /** The best ranks so far. A rank is the time, negated if ascending; larger sorts earlier. */
   private final LongHeapPriorityQueue ranks = new LongHeapPriorityQueue();
@@ -32,30 +33,43 @@ public final class TimeCutoff {
     this.rowCount = rowCount;
   }
 
-  /** Returns nothing if fewer rows match, or if the result may have a row with a NULL time. */
-  public OptionalLong findTime() {
-    for (Shard shard : task.shards) {
-      ScanFilter filter = task.createFilter(shard);
-      try (ShardReader reader = task.openShard(shard, List.of())) {
-        if (ranks.isEmpty() && reader.matches().hasOnlyRareValues()) {
-          // Sorting so few rows costs less than a second pass.
-          return OptionalLong.empty();
-        }
-        for (SegmentReader segment :
-            order.descending() ? reader.segments() : reader.segments().reversed()) {
-          TimeRange bounds = segment.getTimeBounds();
-          boolean mayHaveLeadingNulls = order.nullsFirst() && bounds.minMillis() == Long.MIN_VALUE;
-          if ((mayHaveLeadingNulls
-                  || canImprove(
-                      Math.max(Long.MIN_VALUE + 1, bounds.minMillis()), bounds.maxMillis()))
-              && !addRows(segment, filter.selectRows(segment, task.context))) {
-            return OptionalLong.empty();
-          }
-          segment.close();
-        }
+  @Override
+  public List<Column> listColumns() {
+    return List.of();
+  }
+
+  @Override
+  public void addSplit(Split split) {
+    // Sorting a few rows costs less than a second pass.
+    isAbandoned = ranks.isEmpty() && split.hasOnlyRareValues();
+    for (SegmentReader segment :
+        order.descending() ? split.getSegments() : split.getSegments().reversed()) {
+      TimeRange bounds = segment.getTimeBounds();
+      boolean mayHaveLeadingNulls = order.nullsFirst() && bounds.minMillis() == Long.MIN_VALUE;
+      if (!isAbandoned
+          && (mayHaveLeadingNulls
+              || canImprove(
+                  Math.max(Long.MIN_VALUE + 1, bounds.minMillis()), bounds.maxMillis()))) {
+        isAbandoned = !addRows(segment, split.getFilter().selectRows(segment, task.context));
       }
+      segment.close();
     }
-    return ranks.size() < rowCount
+  }
+
+  @Override
+  public boolean needsSplits() {
+    return !isAbandoned;
+  }
+
+  @Override
+  public boolean isPreliminary() {
+    return true;
+  }
+
+  /** Returns nothing if fewer rows match, or if the result may have a row with a NULL time. */
+  @Override
+  public OptionalLong finish() {
+    return isAbandoned || ranks.size() < rowCount
         ? OptionalLong.empty()
         : OptionalLong.of(order.descending() ? ranks.firstLong() : -ranks.firstLong());
   }

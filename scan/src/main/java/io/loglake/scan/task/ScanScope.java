@@ -54,7 +54,7 @@ public record ScanScope(
         : null;
   }
 
-  /** Returns a task for {@link ScanTask#tryRunKernel}. Its pipeline may read derived columns. */
+  /** Returns a task for {@link KernelDriver#tryRun}. Its pipeline may read derived columns. */
   public ScanTask createTask(ScanPipeline pipeline) {
     return createTask(pipeline, true);
   }
