@@ -8,6 +8,7 @@ import io.loglake.bench.history.HistoryCommand;
 import io.loglake.bench.ingest.IngestCommand;
 import io.loglake.bench.peak.PeakCommand;
 import io.loglake.bench.peers.PeersCommand;
+import io.loglake.bench.querynode.QueryNodeCommand;
 import io.loglake.cli.CommandPlugin;
 import picocli.CommandLine.Command;
 
@@ -25,5 +26,6 @@ import picocli.CommandLine.Command;
       NodesCommand.class,
       PeakCommand.class,
       PeersCommand.class,
+      QueryNodeCommand.class,
     })
 public final class BenchCommand implements CommandPlugin {}

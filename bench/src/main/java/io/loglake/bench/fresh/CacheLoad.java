@@ -2,6 +2,7 @@ package io.loglake.bench.fresh;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.bench.common.ProfileTables;
+import io.loglake.bench.common.ThreadTimes;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.Checkpoint.SourceRange;

@@ -2,6 +2,7 @@ package io.loglake.bench.fresh;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.bench.common.EmptyDiskCatalog;
+import io.loglake.bench.common.ThreadTimes;
 import io.loglake.blob.BlobDisk;
 import io.loglake.blob.BlobObjectStore;
 import io.loglake.blob.BlobService;

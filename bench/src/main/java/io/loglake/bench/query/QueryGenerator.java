@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  */
 public final class QueryGenerator {
   /** The longest range over the shortest: 20 billion rows over 100 million. */
-  private static final double RANGE_RATIO = 200;
+  public static final double RANGE_RATIO = 200;
 
   private static final List<Integer> WINDOW_MINUTES = List.of(1, 5, 10, 30, 60);
   private static final List<Attribute> CAMPAIGN_GROUPS =

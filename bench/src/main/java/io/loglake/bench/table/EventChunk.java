@@ -39,10 +39,15 @@ public final class EventChunk {
   }
 
   public void appendEvent(Session event) {
+    appendEvent(event, nextOffset++);
+  }
+
+  /** Appends {@code event} with a source offset of the caller's choice. */
+  public void appendEvent(Session event, long offset) {
     if (rowCount++ % BATCH_ROWS == 0) {
       builders.add(new EventBatchBuilder(BATCH_ROWS));
     }
-    builders.getLast().appendEvent(event, sourcePartition, nextOffset++);
+    builders.getLast().appendEvent(event, sourcePartition, offset);
   }
 
   /** Returns the rows since the previous call. */

@@ -39,7 +39,7 @@ public final class LayoutMaintainer {
           "While scan tasks take longer than this on average, repair, shard moves and level-2 merges slow down, by up to 8 times.");
   public static final Duration ROUND_INTERVAL = Duration.ofSeconds(3);
 
-  private static final String LEASE_NAME = "query/layout";
+  public static final String LEASE_NAME = "query/layout";
 
   /** How long a node that is down keeps its shards, so that a restart moves nothing. */
   private static final Duration RETENTION = Duration.ofMinutes(2);

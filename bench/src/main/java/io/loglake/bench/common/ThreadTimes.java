@@ -1,4 +1,4 @@
-package io.loglake.bench.fresh;
+package io.loglake.bench.common;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -9,22 +9,27 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** The CPU time that the threads of this process use after the construction. */
-final class ThreadTimes {
+public final class ThreadTimes {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private final Map<Long, Long> startNanosByThreadId = new HashMap<>();
 
-  ThreadTimes() {
+  public ThreadTimes() {
     listThreads()
         .forEach(thread -> startNanosByThreadId.put(thread.threadId(), getCpuNanos(thread)));
   }
 
-  static Set<Thread> listThreads() {
+  public static Set<Thread> listThreads() {
     Thread[] threads = new Thread[2 * THREADS.getThreadCount()];
-    return Set.of(Arrays.copyOf(threads, Thread.enumerate(threads)));
+    // The threads that a virtual thread starts are in another group than the main thread.
+    ThreadGroup root = Thread.currentThread().getThreadGroup();
+    while (root.getParent() != null) {
+      root = root.getParent();
+    }
+    return Set.of(Arrays.copyOf(threads, root.enumerate(threads)));
   }
 
   /** Sums over the live threads that pass {@code filter}. */
-  long sumNanos(Predicate<Thread> filter) {
+  public long sumNanos(Predicate<Thread> filter) {
     return listThreads().stream()
         .filter(filter)
         .mapToLong(
