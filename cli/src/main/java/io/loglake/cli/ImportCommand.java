@@ -91,6 +91,11 @@ final class ImportCommand implements Callable<Integer> {
       description = "A file is loaded once for each ID. Pass a new one to load it again.")
   private String importId = ImportOptions.DEFAULTS.importId();
 
+  @Option(
+      names = "--accept-rounded",
+      description = "Load CSV numbers like 5.41E+08, which may have lost digits, as written.")
+  private boolean acceptsRoundedNumbers;
+
   @Parameters(
       arity = "1..*",
       paramLabel = "FILE",
@@ -141,7 +146,8 @@ final class ImportCommand implements Callable<Integer> {
         columnNames,
         parseSeparator(),
         quoting,
-        importId);
+        importId,
+        acceptsRoundedNumbers);
   }
 
   private @Nullable Character parseSeparator() {

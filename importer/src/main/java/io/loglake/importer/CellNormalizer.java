@@ -10,7 +10,7 @@ final class CellNormalizer {
 
   CellNormalizer(
       InputFile file, char separator, ImportOptions options, Consumer<String> warningConsumer) {
-    numbers = new CsvNumbers(file, separator, options.decimalMark(), warningConsumer);
+    numbers = new CsvNumbers(file, separator, options, warningConsumer);
     dates = new CsvDates(file, options.dateOrder());
   }
 

@@ -3,6 +3,7 @@ package io.loglake.importer;
 import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -48,13 +49,14 @@ final class CsvConcatenationChecker {
   }
 
   /** Checks that the rules which the first header selected hold for each later export. */
-  void validateStyles(ImportOptions options) throws IOException {
+  void validateStyles(ImportOptions options, boolean isQuotedEmptyCellNull) throws IOException {
     if (headerLineNumbers.isEmpty() || firstHeader.lineNumber() == 0) {
       return;
     }
     try (BufferedReader reader = file.openText()) {
       CsvStyle firstStyle = CsvStyle.parseHeaderLine("", firstHeader.separator());
       CsvStyle style = firstStyle;
+      List<EmptyCellDetector> detectors = new ArrayList<>();
       long lineNumber = 0;
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
         if (++lineNumber == firstHeader.lineNumber() || headerLineNumbers.contains(lineNumber)) {
@@ -63,13 +65,21 @@ final class CsvConcatenationChecker {
                   CharMatcher.anyOf(BYTE_ORDER_MARK).trimLeadingFrom(line),
                   firstHeader.separator());
           firstStyle = lineNumber == firstHeader.lineNumber() ? style : firstStyle;
+          detectors.add(new EmptyCellDetector(firstHeader, style));
         } else if (style.isPadded() != firstStyle.isPadded()
             && firstHeader.splitLine(line).stream().anyMatch(cell -> !cell.equals(cell.strip()))) {
           throw createError(lineNumber, "has spaces around a cell, and only some headers do");
-        } else if (style.isQuoted() != firstStyle.isQuoted()
-            && options.nullText().isEmpty()
-            && firstHeader.splitLine(line).stream().anyMatch(cell -> cell.strip().equals("\"\""))) {
-          throw createError(lineNumber, "has the cell \"\", and only some headers are quoted");
+        } else if (!detectors.isEmpty()) {
+          detectors.getLast().addLine(line, lineNumber);
+        }
+      }
+      for (EmptyCellDetector detector : detectors) {
+        if (options.nullText().isEmpty()
+            && detector.getEmptyCellLineNumber() > 0
+            && detector.isQuotedEmptyCellNull() != isQuotedEmptyCellNull) {
+          throw createError(
+              detector.getEmptyCellLineNumber(),
+              "has the cell \"\", and only some exports quote every cell");
         }
       }
     }

@@ -25,6 +25,13 @@ import org.jspecify.annotations.Nullable;
 final class CsvNumbers {
   private static final Pattern EXPONENT_NUMBER =
       Pattern.compile("[+-]?\\d++[.,]?(\\d*+)[eE]\\+?(\\d{1,3})");
+
+  /** A spreadsheet's 5.41E+08, and the six significant digits to which C's %g rounds. */
+  private static final Pattern ROUNDED_NUMBER = Pattern.compile(".*(E|[.,]\\d{5}e)\\+\\d{2,3}");
+
+  /** From here on, a double cannot hold every integer. */
+  private static final double MIN_INEXACT_INTEGER = 0x1p53;
+
   private static final Pattern COMMA_NUMBER =
       Pattern.compile("[+-]?([1-9]\\d{0,2}(\\.\\d{3}){1,6}|\\d*)(,\\d+)?([eE][+-]?\\d+)?");
   private static final Pattern POINT_NUMBER =
@@ -46,6 +53,7 @@ final class CsvNumbers {
 
   private final InputFile file;
   private final @Nullable DecimalMark decimalMark;
+  private final boolean acceptsRoundedNumbers;
   private final Consumer<String> warningConsumer;
 
   /** Spreadsheets separate cells by semicolons in the locales with a decimal comma. */
@@ -69,13 +77,11 @@ final class CsvNumbers {
   private final MixedDecimalMarkDetector mixedMarkDetector;
 
   CsvNumbers(
-      InputFile file,
-      char separator,
-      @Nullable DecimalMark decimalMark,
-      Consumer<String> warningConsumer) {
+      InputFile file, char separator, ImportOptions options, Consumer<String> warningConsumer) {
     isSemicolonSeparated = separator == ';';
     this.file = file;
-    this.decimalMark = decimalMark;
+    decimalMark = options.decimalMark();
+    acceptsRoundedNumbers = options.acceptsRoundedNumbers();
     this.warningConsumer = warningConsumer;
     mixedMarkDetector = new MixedDecimalMarkDetector(file);
   }
@@ -85,10 +91,10 @@ final class CsvNumbers {
     String text = removeGroupSeparators(cell);
     TypeKind kind = column.type().kind();
     boolean hasExponent = text.indexOf('E') > 0 || text.indexOf('e') > 0;
-    if (hasExponent && kind != TypeKind.DOUBLE && omitsDigits(text)) {
+    if (hasExponent && kind != TypeKind.DOUBLE && !acceptsRoundedNumbers && mayBeRounded(text)) {
       throw file.createError(
           describeCell(column, cell, lineNumber)
-              + " may have been rounded by a spreadsheet; export the column with all digits");
+              + " may have been rounded by a spreadsheet or another program; export the column with all digits, or pass --accept-rounded");
     }
     int pointIndex = text.indexOf('.');
     boolean hasShortFraction = text.length() - pointIndex < ".000".length();
@@ -220,6 +226,13 @@ final class CsvNumbers {
 
   private static String convertCommaNumber(String text) {
     return text.replace(".", "").replace(',', '.');
+  }
+
+  /** Other spellings, such as Java's 1.25E7 and R's 1e+05, omit only zeros. */
+  private static boolean mayBeRounded(String text) {
+    return omitsDigits(text)
+        && (ROUNDED_NUMBER.matcher(text).matches()
+            || Math.abs(Double.parseDouble(text.replace(',', '.'))) >= MIN_INEXACT_INTEGER);
   }
 
   private static boolean omitsDigits(String text) {

@@ -71,17 +71,14 @@ final class CsvReader {
             ? headerLine.contains("\"") || !isUnquotedTsv(header)
             : options.quoting() == ImportOptions.Quoting.CSV;
     CsvStyle style = CsvStyle.parseHeaderLine(headerLine, header.separator());
-    // As in PostgreSQL, "" is empty text, unless the header shows that every cell is quoted.
+    boolean isQuotedEmptyCellNull = isQuotedEmptyCellNull(header, style);
     CSVFormat format =
         CSVFormat.DEFAULT
             .builder()
             .setDelimiter(header.separator())
             .setQuote(hasQuoting ? Character.valueOf('"') : null)
             .setNullString("")
-            .setQuoteMode(
-                style.isQuoted() && options.nullText().isEmpty()
-                    ? QuoteMode.MINIMAL
-                    : QuoteMode.ALL_NON_NULL)
+            .setQuoteMode(isQuotedEmptyCellNull ? QuoteMode.MINIMAL : QuoteMode.ALL_NON_NULL)
             .setIgnoreEmptyLines(header.names().size() > 1)
             .setIgnoreSurroundingSpaces(style.isPadded())
             .get();
@@ -93,7 +90,27 @@ final class CsvReader {
                 .limit(1)
                 .allMatch(CsvRowNameDetector::mayStartWithRowName);
     readRows(header, style.isQuoted(), mayHaveRowNames, format, concatenationChecker, consumer);
-    concatenationChecker.validateStyles(options);
+    concatenationChecker.validateStyles(options, isQuotedEmptyCellNull);
+  }
+
+  private boolean isQuotedEmptyCellNull(CsvHeader header, CsvStyle style) throws IOException {
+    EmptyCellDetector detector = new EmptyCellDetector(header, style);
+    if (!options.nullText().isEmpty() || !detector.isQuotedEmptyCellNull()) {
+      return false;
+    }
+    try (BufferedReader reader = openRows(header)) {
+      long lineNumber = header.lineNumber();
+      for (String line = reader.readLine();
+          line != null && detector.isQuotedEmptyCellNull();
+          line = reader.readLine()) {
+        detector.addLine(line, ++lineNumber);
+      }
+    }
+    if (detector.isQuotedEmptyCellNull() && detector.getEmptyCellLineNumber() > 0) {
+      warningConsumer.accept(
+          "reading \"\" as NULL, because every cell is quoted; with --null it is empty text");
+    }
+    return detector.isQuotedEmptyCellNull();
   }
 
   private void readRows(

@@ -96,7 +96,7 @@ public final class FileImporter {
       for (Path path : paths) {
         if (Files.isDirectory(path)
             && (options.format() == null || options.format() == ImportOptions.Format.PARQUET)) {
-          for (Path file : InputDirectory.listFiles(path, reporter)) {
+          for (Path file : InputDirectory.listFiles(path)) {
             inputs.add(
                 new InputFile(
                     file.toString(),
@@ -106,6 +106,12 @@ public final class FileImporter {
           }
         } else {
           inputs.add(new InputFile(path.toString(), makeRereadable(path, temporaryFiles), options));
+        }
+      }
+      TableFormatDetector formatDetector = new TableFormatDetector();
+      for (InputFile input : inputs) {
+        if (input.isParquet()) {
+          formatDetector.requirePlainFile(input);
         }
       }
       return importWithRetries(table, inputs, options.importId());

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param separator null selects by the format and the content
  * @param quoting null selects by the separator and the content
  * @param importId a file is loaded once for each value
+ * @param acceptsRoundedNumbers whether a number like 5.41E+08 may fill an exact column
  */
 public record ImportOptions(
     @Nullable Format format,
@@ -30,9 +31,11 @@ public record ImportOptions(
     List<String> columnNames,
     @Nullable Character separator,
     @Nullable Quoting quoting,
-    String importId) {
+    String importId,
+    boolean acceptsRoundedNumbers) {
   public static final ImportOptions DEFAULTS =
-      new ImportOptions(null, StandardCharsets.UTF_8, "", null, null, List.of(), null, null, "");
+      new ImportOptions(
+          null, StandardCharsets.UTF_8, "", null, null, List.of(), null, null, "", false);
 
   public ImportOptions {
     if (separator != null && "\r\n\"\\".indexOf(separator) >= 0) {
@@ -56,7 +59,8 @@ public record ImportOptions(
         columnNames,
         separator,
         quoting,
-        importId);
+        importId,
+        acceptsRoundedNumbers);
   }
 
   /** Whether double quotes enclose cells, as in RFC 4180, or are text. */

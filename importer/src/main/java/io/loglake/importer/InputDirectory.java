@@ -16,18 +16,13 @@ import java.util.Set;
 
 /** Lists the data files of a directory tree, as Hive and Spark do. */
 final class InputDirectory {
-  /**
-   * A table of these formats keeps deleted and replaced rows in files that only its log excludes.
-   */
-  private static final Set<String> TABLE_LOG_NAMES = Set.of("_delta_log", ".hoodie");
-
   private InputDirectory() {}
 
   /**
    * Returns the files in the order of their paths, without names that begin with _ or a period,
    * except {@code _name=value} directories.
    */
-  static List<Path> listFiles(Path root, ImportReporter reporter) throws IOException {
+  static List<Path> listFiles(Path root) throws IOException {
     List<Path> files = new ArrayList<>();
     Files.walkFileTree(
         root,
@@ -36,11 +31,6 @@ final class InputDirectory {
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
-            if (TABLE_LOG_NAMES.contains(String.valueOf(directory.getFileName()))) {
-              reporter.reportOnce(
-                  directory
-                      + ": this log is not read, so deleted and replaced rows are loaded too");
-            }
             return !directory.equals(root) && isSkipped(directory) && !isPartition(directory)
                 ? FileVisitResult.SKIP_SUBTREE
                 : FileVisitResult.CONTINUE;

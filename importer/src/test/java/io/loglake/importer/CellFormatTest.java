@@ -403,7 +403,8 @@ class CellFormatTest {
             columnNames,
             separator,
             null,
-            "");
+            "",
+            false);
     RecordConverter converter = new RecordConverter(TABLE);
     new InputFile("input", Files.writeString(directory.resolve("input"), text), options)
         .readRecords(

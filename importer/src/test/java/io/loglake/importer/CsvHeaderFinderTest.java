@@ -152,9 +152,9 @@ class CsvHeaderFinderTest {
   @ValueSource(
       strings = {
         "January,/city,country/Lyon,FR/February,/,/city,country/Osaka,JP",
-        "\"city\",\"country\"/\"Lyon\",\"FR\"/city,country/Osaka,\"\"",
+        "city,clicks/Lyon,1/\"city\",\"clicks\"/\"\",\"2\"",
         "city, country/Lyon, FR/city,country/Osaka, JP",
-        "\"city\", \"country\"/\"Lyon\", \"FR\"/city, country/Osaka, \"\"",
+        "\"city\", \"clicks\"/\"Lyon\", 1/\"city\", \"clicks\"/\"\", \"2\"",
         "Report,/Month,January/city,clicks/Report,/Month,February/city,clicks/Osaka,1",
         "city,country/Lyon,FR/city, country/Osaka, JP"
       })
@@ -267,12 +267,13 @@ class CsvHeaderFinderTest {
         List.of("city", "zip"),
         null,
         null,
-        "");
+        "",
+        false);
   }
 
   private static ImportOptions createHeaderlessOptions(String... columnNames) {
     return new ImportOptions(
-        null, StandardCharsets.UTF_8, "", null, null, List.of(columnNames), null, null, "");
+        null, StandardCharsets.UTF_8, "", null, null, List.of(columnNames), null, null, "", false);
   }
 
   @Test

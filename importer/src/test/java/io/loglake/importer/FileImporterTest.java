@@ -341,10 +341,11 @@ class FileImporterTest {
             List.of("id"),
             null,
             ImportOptions.Quoting.NONE,
-            "");
+            "",
+            false);
     ImportOptions nullTextOptions =
         new ImportOptions(
-            null, StandardCharsets.UTF_8, "NA", null, null, List.of(), null, null, "");
+            null, StandardCharsets.UTF_8, "NA", null, null, List.of(), null, null, "", false);
 
     assertThatThrownBy(() -> importFile(cluster.catalog, unquotedOptions))
         .hasMessageContaining("now form other records");
@@ -564,7 +565,8 @@ class FileImporterTest {
         List.of(),
         null,
         null,
-        importId);
+        importId,
+        false);
   }
 
   private Result importFile(Catalog catalog) throws Exception {

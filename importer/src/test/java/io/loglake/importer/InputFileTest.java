@@ -58,7 +58,8 @@ class InputFileTest {
           List.of(),
           null,
           null,
-          "");
+          "",
+          false);
   private static final String CLEAN_CSV =
       "order_id,note,amount,tags\n1,\"é, \"\"x\"\"\",1.50,\"{\"\"a\"\":1}\"\n2,,,\n";
   private static final String JSON_LINES =
@@ -118,7 +119,8 @@ class InputFileTest {
                     List.of(),
                     null,
                     null,
-                    "")))
+                    "",
+                    false)))
         .isEqualTo("[[1000, é, 123450, null], [2, , null, null]]");
     assertThatThrownBy(() -> readRows(bytes, ImportOptions.DEFAULTS))
         .hasMessageContaining("--encoding");
@@ -139,6 +141,7 @@ class InputFileTest {
       order_id;note\\n1.000;a       | --decimal-comma
       order_id,note\\n25.000,a      | line 2: 25.000 in column order_id
       order_id\\n5.41E+08           | rounded by a spreadsheet
+      order_id\\n1.23457e+07        | --accept-rounded
       order_id\\n1.2345678e17       | rounded by a spreadsheet
       order_id;amount\\n1;1.250\\n2;3,5 | line 2: 1.250 in column amount
       1,a\\n2,b\\n3,note\\n4,c       | line 3 may be a header or a row
@@ -314,7 +317,7 @@ class InputFileTest {
   void refusesAnUnpairedSurrogateInUtf32(String template) throws IOException {
     ImportOptions options =
         new ImportOptions(
-            null, StandardCharsets.UTF_32BE, "", null, null, List.of(), null, null, "");
+            null, StandardCharsets.UTF_32BE, "", null, null, List.of(), null, null, "", false);
     String pair = Character.toString(0x1F600);
     String text = template.formatted(pair.charAt(0));
     ByteBuffer bytes = ByteBuffer.allocate(text.length() * Integer.BYTES);
@@ -368,6 +371,38 @@ class InputFileTest {
         .isEqualTo("[[1,   padded  , null, null]]");
     assertThat(readRows("order_id, note, " + lastName + "\n1, \"a,b\", x\n"))
         .isEqualTo("[[1, a,b, null, null]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.25E7, 12500000", "1.0E7, 10000000", "-1.25E+7, -12500000", "1e+05, 100000"})
+  void readsAnExponentThatOmitsOnlyZeros(String cell, long expectedId) throws IOException {
+    assertThat(readRows("order_id,amount\n%s,1.25E5\n".formatted(cell)))
+        .isEqualTo("[[%d, null, 12500000, null]]".formatted(expectedId));
+  }
+
+  @Test
+  void readsARoundedNumberOnRequest() throws IOException {
+    var options =
+        new ImportOptions(
+            null, StandardCharsets.UTF_8, "", null, null, List.of(), null, null, "", true);
+
+    assertThat(readRows("order_id\n5.41E+08\n", options))
+        .isEqualTo("[[541000000, null, null, null]]");
+  }
+
+  /** The first text is pyarrow's default. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1,\"\"\n2,\n", "\"1\",\"\"\n\"2\",\n", "\"1\",\"\",\n\"2\",,\n"})
+  void keepsEmptyTextBelowAQuotedHeaderIfACellIsUnquoted(String rows) throws IOException {
+    assertThat(readRows("\"order_id\",\"note\"\n" + rows))
+        .isEqualTo("[[1, , null, null], [2, null, null, null]]");
+  }
+
+  @Test
+  void reportsThatEmptyTextIsNullIfEveryCellIsQuoted() throws IOException {
+    assertThat(readRows("\"order_id\",\"note\"\n\"1\",\"\",\n\n\"2\",\"a,\nb\",\n"))
+        .isEqualTo("[[1, null, null, null], [2, a,\nb, null, null]]");
+    assertThat(warnings).singleElement().asString().contains("every cell is quoted");
   }
 
   @Test
@@ -433,7 +468,8 @@ class InputFileTest {
         List.of("order_id", "note"),
         null,
         quoting,
-        "");
+        "",
+        false);
   }
 
   private String readRows(String text) throws IOException {

@@ -3,6 +3,7 @@ package io.loglake.importer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import io.loglake.catalog.Catalog;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
@@ -106,6 +107,38 @@ class ParquetImportTest {
     assertThat(importPath(cluster.catalog, directory.resolve("b/id=2/copy")))
         .isEqualTo(new Result(0, 0, 1));
     cluster.assertIds(tableName, LongStream.of(1, 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Delta Lake, _delta_log/00000000000000000000.json",
+    "Hudi, .hoodie/hoodie.properties",
+    "Iceberg, metadata/00001-5f2c.metadata.json",
+    "Iceberg, metadata/v2.gz.metadata.json",
+    "Paimon, schema/schema-0 manifest/manifest-list-0"
+  })
+  void refusesEveryPartOfATableWithALog(String formatName, String metadataNames) throws Exception {
+    Path file = writeFile("lake/orders/data/day=1/part.parquet", "SELECT 1 AS id");
+    Path root = directory.resolve("lake/orders");
+    for (String name : Splitter.on(' ').split(metadataNames)) {
+      Files.createDirectories(root.resolve(name).getParent());
+      Files.writeString(root.resolve(name), "{}");
+    }
+    Path link = Files.createSymbolicLink(directory.resolve("link"), root.resolve("data"));
+
+    for (Path path : List.of(root, root.getParent(), file.getParent(), file, link)) {
+      assertThatThrownBy(() -> importPath(cluster.catalog, path))
+          .hasMessageContaining("the %s table %s,", formatName, root);
+    }
+    assertThat(cluster.getTable(tableName).getRowCount()).isZero();
+  }
+
+  @Test
+  void loadsDirectoriesThatOnlyHaveTheNamesOfTableMetadata() throws Exception {
+    writeFile("metadata/1.parquet", "SELECT 1 AS id");
+    writeFile("schema/schema-2.parquet", "SELECT 2 AS id");
+
+    assertThat(importPath(cluster.catalog, directory)).isEqualTo(new Result(2, 0, 0));
   }
 
   @Test
