@@ -204,7 +204,11 @@ class SecureServerTest {
                     "")
                 .exitCode())
         .isNotZero();
-    for (String path : List.of("/v1/query", "/v1/cancel", "/v1/status", "/v1/tables")) {
+    for (String path : List.of("/v1/query", "/v1/cancel")) {
+      var request = createRequest(path).POST(HttpRequest.BodyPublishers.ofString("{}"));
+      assertThat(sendRequest(request).statusCode()).as(path).isEqualTo(401);
+    }
+    for (String path : List.of("/v1/status", "/v1/tables")) {
       assertThat(sendRequest(createRequest(path)).statusCode()).as(path).isEqualTo(401);
     }
   }

@@ -23,7 +23,11 @@ public final class ConsoleAssets implements HttpHandler {
     URL resource =
         matcher.matches() ? ConsoleAssets.class.getResource("/console/" + matcher.group(1)) : null;
     if (resource == null) {
-      HttpResponses.sendText(exchange, 404, "Not found");
+      HttpResponses.sendNotFound(exchange);
+      return;
+    }
+    if (!HttpListener.READ_METHODS.contains(exchange.getRequestMethod())) {
+      HttpResponses.sendMethodNotAllowed(exchange, HttpListener.READ_METHODS);
       return;
     }
     exchange

@@ -17,6 +17,7 @@ import io.loglake.server.config.ServerSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * An HTTP listener, with TLS if configured. A handler's exception becomes a JSON error response.
  */
 public final class HttpListener implements AutoCloseable {
+  static final List<String> READ_METHODS = List.of("GET", "HEAD");
+
   private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(5);
   private static final int CHECKS_PER_WRITE_TIMEOUT = 100;
 
@@ -92,29 +95,53 @@ public final class HttpListener implements AutoCloseable {
   }
 
   /**
-   * Serves every path that starts with {@code pathPrefix} and has no longer registered prefix. The
-   * prefix "/" must be the last one: until it is added, a path without a handler gets the status
+   * Serves GET and HEAD requests for {@code path}. If it ends with a slash, {@code handler} instead
+   * gets every request below it that has no longer registered prefix, and checks path and method.
+   * The path "/" must be the last one: until it is added, a path without a handler gets the status
    * 503, because clients take 404 to mean that a table or file does not exist.
    */
-  public void addHandler(String pathPrefix, HttpHandler handler) {
-    addContext(pathPrefix, exchange -> serveRequest(exchange, handler));
+  public void addHandler(String path, HttpHandler handler) {
+    addContext(path, exchange -> serveRequest(exchange, createRoute(path, READ_METHODS, handler)));
+  }
+
+  /** Serves POST requests for exactly {@code path}. */
+  public void addPostHandler(String path, HttpHandler handler) {
+    addContext(
+        path, exchange -> serveRequest(exchange, createRoute(path, List.of("POST"), handler)));
   }
 
   /**
    * Like {@link #addHandler}, but on platform threads. A virtual thread is not preempted, so a
    * handler that computes for long would delay all others, including {@code /health}.
    */
-  public void addCpuBoundHandler(String pathPrefix, HttpHandler handler) {
+  public void addCpuBoundHandler(String path, HttpHandler handler) {
     addContext(
-        pathPrefix,
+        path,
         exchange ->
             Futures.getChecked(
                 cpuBoundExecutor.submit(
                     () -> {
-                      serveRequest(exchange, handler);
+                      serveRequest(exchange, createRoute(path, READ_METHODS, handler));
                       return exchange;
                     }),
                 IOException.class));
+  }
+
+  /** The JDK's server selects a context by a prefix of the path, and for any method. */
+  private static HttpHandler createRoute(String path, List<String> methods, HttpHandler handler) {
+    if (path.endsWith("/")) {
+      return handler;
+    }
+    return exchange -> {
+      String requestedPath = exchange.getRequestURI().getPath();
+      if (!requestedPath.equals(path) && !requestedPath.equals(path + "/")) {
+        HttpResponses.sendNotFound(exchange);
+      } else if (!methods.contains(exchange.getRequestMethod())) {
+        HttpResponses.sendMethodNotAllowed(exchange, methods);
+      } else {
+        handler.handle(exchange);
+      }
+    };
   }
 
   private void addContext(String pathPrefix, HttpHandler handler) {

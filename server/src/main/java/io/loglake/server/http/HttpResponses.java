@@ -3,11 +3,13 @@ package io.loglake.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.sql.parser.SqlException;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,21 @@ final class HttpResponses {
     sendBytes(exchange, status, "text/plain; charset=utf-8", (text + "\n").getBytes(UTF_8));
   }
 
+  static void sendNotFound(HttpExchange exchange) throws IOException {
+    sendRoutingError(exchange, 404, "No such path: " + exchange.getRequestURI().getRawPath());
+  }
+
+  static void sendMethodNotAllowed(HttpExchange exchange, List<String> allowedMethods)
+      throws IOException {
+    exchange.getResponseHeaders().set("Allow", String.join(", ", allowedMethods));
+    sendRoutingError(exchange, 405, "Expected the method " + String.join(" or ", allowedMethods));
+  }
+
+  private static void sendRoutingError(HttpExchange exchange, int status, String message)
+      throws IOException {
+    sendErrorBody(exchange, status, new LogLakeException(ErrorCode.PROTOCOL_VIOLATION, message));
+  }
+
   static void sendError(HttpExchange exchange, LogLakeException error) throws IOException {
     int status =
         switch (error.getErrorCode()) {
@@ -67,6 +84,11 @@ final class HttpResponses {
     if (status == 429 || status == 503) {
       exchange.getResponseHeaders().set("Retry-After", "1");
     }
+    sendErrorBody(exchange, status, error);
+  }
+
+  private static void sendErrorBody(HttpExchange exchange, int status, LogLakeException error)
+      throws IOException {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("sqlstate", error.getErrorCode().getSqlState());
     fields.put("message", String.valueOf(error.getMessage()));

@@ -110,8 +110,8 @@ public final class QueryEndpoint {
   }
 
   public void register(HttpListener listener) {
-    listener.addHandler("/v1/query", this::handleQuery);
-    listener.addHandler("/v1/cancel", this::handleCancel);
+    listener.addPostHandler("/v1/query", this::handleQuery);
+    listener.addPostHandler("/v1/cancel", this::handleCancel);
   }
 
   private void handleCancel(HttpExchange exchange) throws IOException {
@@ -159,9 +159,6 @@ public final class QueryEndpoint {
 
   private Request readRequest(HttpExchange exchange, RequestMemory requestMemory)
       throws IOException {
-    if (!exchange.getRequestMethod().equals("POST")) {
-      throw new LogLakeException(ErrorCode.PROTOCOL_VIOLATION, "Expected the method POST");
-    }
     byte[] body = readBody(exchange.getRequestBody(), requestMemory);
     if (body.length > maxRequestBytes) {
       throw new LogLakeException(

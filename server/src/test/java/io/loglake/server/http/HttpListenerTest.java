@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpListenerTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -74,11 +76,47 @@ class HttpListenerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "GET, /v1/tables, 200",
+    "HEAD, /v1/tables/?a=1, 200",
+    "GET, /v1/tables/app, 404",
+    "POST, /v1/tables/app/nothing, 404",
+    "POST, /v1/tables, 405",
+    "DELETE, /v1/tables, 405",
+    "GET, /healthy, 404",
+    "PUT, /health, 405",
+    "POST, /, 405",
+    "POST, /index.html, 405",
+    "POST, /v1/nothing, 404"
+  })
+  void succeedsOnlyForThePathAndTheMethodsOfAHandler(String method, String path, int expectedStatus)
+      throws Exception {
+    try (HttpListener listener =
+        new HttpListener(new Settings(Map.of("http.port", "0")), ServerSettings.HTTP_PORT)) {
+      listener.addHandler("/health", exchange -> HttpResponses.sendText(exchange, 200, "ok"));
+      listener.addCpuBoundHandler(
+          "/v1/tables", exchange -> HttpResponses.sendText(exchange, 200, "ok"));
+      listener.addHandler("/", new ConsoleAssets());
+
+      assertThat(requestStatus(listener, method, path)).isEqualTo(expectedStatus);
+    }
+  }
+
   private static int requestStatus(HttpListener listener, String path) throws Exception {
+    return requestStatus(listener, "GET", path);
+  }
+
+  private static int requestStatus(HttpListener listener, String method, String path)
+      throws Exception {
     URI uri = URI.create("http://127.0.0.1:" + listener.getAddress().getPort() + path);
     try (HttpClient client = HttpClient.newHttpClient()) {
       return client
-          .send(HttpRequest.newBuilder(uri).build(), BodyHandlers.discarding())
+          .send(
+              HttpRequest.newBuilder(uri)
+                  .method(method, HttpRequest.BodyPublishers.noBody())
+                  .build(),
+              BodyHandlers.discarding())
           .statusCode();
     }
   }
