@@ -22,7 +22,7 @@ public final class TopicOwnership {
     return !topicId.equals(Uuid.ZERO_UUID.toString());
   }
 
-  boolean isOwned(String topicName, String topicId) {
+  public boolean isOwned(String topicName, String topicId) {
     return catalog.getProperties(OWNED_PREFIX + topicId).values().stream()
         .anyMatch(property -> property.value().equals(topicName));
   }

@@ -106,6 +106,10 @@ class ClientsTest {
                 "shop",
                 "-K",
                 "\t",
+                "-X",
+                "enable.idempotence=true",
+                "-X",
+                "message.timeout.ms=0",
                 "-z",
                 "gzip"),
             String.join("\n", records))

@@ -67,7 +67,11 @@ class KafkaDisk {
 
   /** Returns whether only the reserve is left, which is for replication, metadata and trimming. */
   final boolean isFull() {
-    return getUsableBytes() < getReserveBytes();
+    return getBytesAboveReserve() < 0;
+  }
+
+  final long getBytesAboveReserve() {
+    return getUsableBytes() - getReserveBytes();
   }
 
   /** Returns whether this disk is full, or {@code failure} is that of a file or its content. */

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import kafka.raft.KafkaRaftManager;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
@@ -134,7 +135,8 @@ final class KafkaInstance implements AutoCloseable {
   }
 
   /** Returns once the broker serves, which needs a controller majority. */
-  void startBroker(BooleanSupplier hasSpaceForRecords) {
+  void startBroker(BooleanSupplier hasSpaceForRecords, Supplier<Set<String>> refusedTopicNames) {
+    broker.setRefusedTopicNames(refusedTopicNames);
     broker.startup();
     ((ProducerAuthorizer) broker.authorizerPlugin().get().get())
         .setSpaceCheck(

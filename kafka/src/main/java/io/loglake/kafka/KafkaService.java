@@ -65,7 +65,7 @@ public final class KafkaService implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(50);
 
   /** One thread per task, because a task may block on the disk, the catalog or a peer. */
-  private static final int TASK_COUNT = 14;
+  private static final int TASK_COUNT = 15;
 
   private final NodeContext context;
   private final Catalog catalog;
@@ -89,6 +89,7 @@ public final class KafkaService implements AutoCloseable {
   private final CheckpointRepair checkpoints;
   private final SegmentManifest manifest;
   private final BrokerHealth health;
+  private final UnreadTopics unreadTopics;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(
           TASK_COUNT, Thread.ofPlatform().daemon().name("kafka-maintenance-", 0).factory());
@@ -153,6 +154,7 @@ public final class KafkaService implements AutoCloseable {
     peers = new KafkaPeers(context.nodeId(), catalog, rpcClient);
     WriterReports writers = new WriterReports(catalog, rpcClient);
     health = new BrokerHealth(context, disk, peers, writers, checkInterval);
+    unreadTopics = new UnreadTopics(catalog, disk);
     Supplier<KafkaPeers.Status> status = () -> health.getStatus(isBrokerRunning());
     peers.registerHandlers(rpcServer, status);
     LeaderElection election = new LeaderElection(catalog, logDirectory);
@@ -163,6 +165,8 @@ public final class KafkaService implements AutoCloseable {
     scheduleRepeatedly(checkInterval, this::cancelOutdatedStart);
     scheduleRepeatedly(POLL_INTERVAL, () -> disk.rollLargeSegments(getOpenLogs()));
     scheduleRepeatedly(POLL_INTERVAL, () -> RecordedLogSegments.recordLogs(getOpenLogs()));
+    scheduleRepeatedly(
+        checkInterval.dividedBy(4), () -> unreadTopics.updateRefusedNames(getOpenLogs()));
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::repairLogs);
     scheduleRepeatedly(METADATA_REPAIR_INTERVAL, this::repairServedMetadata);
     scheduleRepeatedly(MAINTENANCE_INTERVAL, this::recordCheckpointCopies);
@@ -178,6 +182,8 @@ public final class KafkaService implements AutoCloseable {
     Gauge.builder("loglake.kafka.running", () -> isBrokerRunning() ? 1 : 0)
         .register(context.meterRegistry());
     Gauge.builder("loglake.kafka.disk.full", () -> health.getStatus(false).isFull() ? 1 : 0)
+        .register(context.meterRegistry());
+    Gauge.builder("loglake.kafka.refused.topics", () -> unreadTopics.getRefusedNames().size())
         .register(context.meterRegistry());
   }
 
@@ -376,7 +382,7 @@ public final class KafkaService implements AutoCloseable {
         }
         beginRun(damage);
       }
-      kafka.startBroker(health::hasSpaceForRecords);
+      kafka.startBroker(health::hasSpaceForRecords, unreadTopics::getRefusedNames);
       exclusion.beginRun(kafka.getPeerFilter());
       runTask(disk::createBallast);
       firstStart.complete(null);

@@ -5,6 +5,8 @@ import io.loglake.kafka.log.LogWitness;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import kafka.coordinator.transaction.TransactionCoordinator;
 import kafka.server.BrokerServer;
 import kafka.server.ReplicaManager;
@@ -34,6 +36,7 @@ public final class MarkerRetainingBroker extends BrokerServer {
   private final ValidatingReplicaManager.LogValidator logValidator;
   private volatile @Nullable ValidatingReplicaManager validatingManager;
   private volatile boolean hasFailed;
+  private volatile Supplier<Set<String>> refusedTopicNames = Set::of;
 
   public MarkerRetainingBroker(
       SharedServer sharedServer,
@@ -62,6 +65,15 @@ public final class MarkerRetainingBroker extends BrokerServer {
     if (validatingManager instanceof ValidatingReplicaManager manager) {
       manager.recordRefusedRequest();
     }
+  }
+
+  /** Clients' records for these topics, which no table reads, get a permanent error. */
+  public void setRefusedTopicNames(Supplier<Set<String>> names) {
+    refusedTopicNames = names;
+  }
+
+  boolean refusesTopic(String name) {
+    return refusedTopicNames.get().contains(name);
   }
 
   /** Kafka reports a log that it could not load as a failure of the directory, asynchronously. */

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import kafka.cluster.Partition;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -178,14 +179,12 @@ final class RetriedBatches {
 
   /** Omits the offsets, which belong to no accepted batch. */
   static LogAppendResult replaceError(LogAppendResult result, Errors error) {
-    return createRefusal(error, result.logAppendSummary().logStartOffset());
+    return createRefusal(error.exception(), result.logAppendSummary().logStartOffset());
   }
 
-  static LogAppendResult createRefusal(Errors error, long logStartOffset) {
+  static LogAppendResult createRefusal(ApiException cause, long logStartOffset) {
     return new LogAppendResult(
-        createSummary(-1, -1, RecordBatch.NO_TIMESTAMP, logStartOffset),
-        Optional.of(error.exception()),
-        false);
+        createSummary(-1, -1, RecordBatch.NO_TIMESTAMP, logStartOffset), Optional.of(cause), true);
   }
 
   private static LogAppendResult createResult(UnifiedLog log, RecordBatch original) {

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -24,6 +23,7 @@ import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
@@ -47,6 +47,7 @@ import org.apache.kafka.storage.internals.log.LogReadResult;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import scala.Function1;
@@ -141,13 +142,14 @@ public final class ValidatingReplicaManager extends ReplicaManager {
       ActionQueue actionQueue,
       scala.collection.Map<TopicPartition, VerificationGuard> verificationGuards,
       short transactionVersion) {
-    Set<TopicIdPartition> refusedNames = new HashSet<>();
+    Map<TopicIdPartition, LogAppendResult> refusals = new HashMap<>();
     Map<TopicIdPartition, MemoryRecords> admittedRecords = new HashMap<>();
     CollectionConverters.asJava(records)
         .forEach(
             (name, batches) -> {
-              if (origin == AppendOrigin.CLIENT && shouldRefuseRecords(name, batches)) {
-                refusedNames.add(name);
+              if (origin == AppendOrigin.CLIENT
+                  && findRefusal(name, batches) instanceof ApiException cause) {
+                refusals.put(name, RetriedBatches.createRefusal(cause, -1));
               } else {
                 admittedRecords.put(name, batches);
               }
@@ -167,10 +169,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
     if (origin == AppendOrigin.CLIENT) {
       results.replaceAll((name, result) -> correctResult(name, records.apply(name), result));
     }
-    for (TopicIdPartition name : refusedNames) {
-      // Producers retry this error, and know that the batch was not appended.
-      results.put(name, RetriedBatches.createRefusal(Errors.NOT_ENOUGH_REPLICAS, -1));
-    }
+    results.putAll(refusals);
     return CollectionConverters.asScala(results);
   }
 
@@ -204,11 +203,20 @@ public final class ValidatingReplicaManager extends ReplicaManager {
     unknownProducers.clearRefusals();
   }
 
-  private boolean shouldRefuseRecords(TopicIdPartition name, MemoryRecords records) {
+  private @Nullable ApiException findRefusal(TopicIdPartition name, MemoryRecords records) {
     Option<UnifiedLog> log =
         onlinePartition(name.topicPartition()).flatMap(Partition::leaderLogIfLocal);
+    if (log.isDefined() && broker.refusesTopic(name.topic())) {
+      // After a retriable error, these records would fill the producer's buffer for all topics.
+      return new PolicyViolationException(
+          "No table reads topic %s, and such topics have used their share of the disk; create the table or stop this producer"
+              .formatted(name.topic()));
+    }
+    // Producers retry this error, and know that the batch was not appended.
     return records.firstBatch() instanceof RecordBatch batch
-        && unknownProducers.shouldRefuseBatch(name, log.isDefined() ? log.get() : null, batch);
+            && unknownProducers.shouldRefuseBatch(name, log.isDefined() ? log.get() : null, batch)
+        ? Errors.NOT_ENOUGH_REPLICAS.exception()
+        : null;
   }
 
   private LogAppendResult correctResult(
