@@ -8,11 +8,15 @@ import io.loglake.integration.TestCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 /**
  * Runs the same script of a real client against LogLake and PostgreSQL, and compares the output.
@@ -97,6 +101,114 @@ final class DataToolsTest {
         asyncio.run(run_queries())
         """))
         .contains("4500 [<Record id=4501>");
+  }
+
+  @Test
+  void copiesOneLargeMessageOfAsyncpg() {
+    assertThat(
+            comparePythonOutputs(
+                """
+        import asyncio, asyncpg, sys
+        async def copy_rows():
+            connection = await asyncpg.connect(sys.argv[1])
+            await connection.execute("CREATE TABLE copied_buffer (id BIGINT, note TEXT)")
+            content = "".join(f'{index},"é\\n{index}"\\n' for index in range(300_000)).encode()
+            for source in [b"x,y\\n" + content, content]:
+                try:
+                    print(await connection.copy_to_table("copied_buffer", source=memoryview(source), format="csv"))
+                except asyncpg.PostgresError as error:
+                    print(error.sqlstate)
+            print(await connection.fetch("SELECT count(*), sum(id), sum(length(note)) FROM copied_buffer"))
+        asyncio.run(copy_rows())
+        """))
+        .contains("22P02", "COPY 300000");
+  }
+
+  @Test
+  void copiesOneLargeMessageOfPgjdbc() throws SQLException {
+    byte[] content = "7\tpage_view\n".repeat(500_000).getBytes(StandardCharsets.UTF_8);
+    TestCluster cluster = TestCluster.getShared();
+    cluster.execute("CREATE TABLE copied_array (id BIGINT, note TEXT)");
+    try (Connection connection = cluster.connect()) {
+      CopyIn copy =
+          connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY copied_array FROM STDIN");
+      copy.writeToCopy(content, 0, content.length);
+
+      assertThat(copy.endCopy()).isEqualTo(500_000);
+    }
+    assertThat(cluster.queryRows("SELECT sum(id) FROM copied_array WHERE note = 'page_view'"))
+        .containsExactly("3500000");
+  }
+
+  @Test
+  void namesTheFunctionsOfEachType() throws SQLException {
+    try (PostgresComparison comparison = PostgresComparison.open()) {
+      comparison.assertSameResults(
+          """
+          SELECT typname, typinput, typoutput, typreceive, typsend, typsend::oid FROM pg_type
+          WHERE oid IN (16, 17, 18, 19, 20, 21, 23, 25, 26, 114, 700, 701, 1016, 1043, 1082, 1114, 1184, 1186, 1700, 3802)
+          ORDER BY oid""",
+          "SELECT typname FROM pg_type WHERE typreceive = 'int8recv'::regproc");
+    }
+  }
+
+  @Test
+  void readsAndLoadsWithAdbc() {
+    assertThat(
+            compareOutputs(
+                List.of(TOOLS_DIRECTORY.resolve("adbc/bin/python").toString(), "-"),
+                """
+        import adbc_driver_postgresql.dbapi as adbc, datetime, pyarrow.compute, sys
+        ids = range(200_000)
+        start_time = datetime.datetime(2026, 1, 1)
+        table = pyarrow.table({
+            "id": ids, "clicks": pyarrow.array(ids, pyarrow.int32()),
+            "ratio": [index / 8 for index in ids], "paid": [index % 3 == 0 for index in ids],
+            "note": [[None, "", "é"][index % 3] for index in ids],
+            "day": [start_time.date()] * len(ids),
+            "seen_at": [start_time + datetime.timedelta(milliseconds=index) for index in ids],
+            "placed_at": pyarrow.array(ids, pyarrow.timestamp("ms", "UTC"))})
+        with adbc.connect(sys.argv[1]) as connection, connection.cursor() as cursor:
+            cursor.execute("SELECT *, ARRAY[id] FROM tool_orders WHERE id < 9 ORDER BY id")
+            orders = cursor.fetch_arrow_table()
+            print(orders.schema, orders.to_pylist())
+            # The driver's query for the columns has no ORDER BY.
+            print(sorted(map(str, connection.adbc_get_table_schema("tool_orders"))))
+            for mode in ["create", "replace", "append", "create_append"]:
+                print(cursor.adbc_ingest("arrow_rows", table, mode))
+                connection.commit()
+            cursor.executemany("INSERT INTO arrow_rows (id, note) VALUES ($1, $2)", [(-1, "a"), (-2, None)])
+            connection.commit()
+            cursor.execute("SELECT DISTINCT * FROM arrow_rows WHERE id >= 0 ORDER BY id")
+            assert cursor.fetch_arrow_table().cast(table.schema).equals(table)
+            cursor.execute("SELECT count(*), count(note) FROM arrow_rows")
+            print(cursor.fetchall())
+            print(connection.adbc_get_objects(db_schema_filter="public", table_name_filter="tool_orders").read_all()
+                  .filter(pyarrow.compute.field("catalog_name") == connection.adbc_current_catalog)["catalog_db_schemas"].to_pylist())
+        """))
+        .contains("[(600002, 400000)]", "'column_name': 'placed_at'");
+  }
+
+  @Test
+  void importsTheCsvOfPyarrowAsCopyDoes(@TempDir Path directory) throws SQLException {
+    String file = directory.resolve("visits.csv").toString();
+    Programs.runPython(
+            """
+            import pyarrow, pyarrow.csv, sys
+            pyarrow.csv.write_csv(pyarrow.table({"id": [1, 2, 3], "note": ["a", "", None]}), sys.argv[1])
+            """,
+            file)
+        .requireSuccess();
+    TestCluster cluster = TestCluster.getShared();
+    cluster.execute("CREATE TABLE arrow_csv (id BIGINT, note TEXT)");
+
+    Programs.runLogLake("import", "--dir=" + cluster.getDirectory(), "--table=arrow_csv", file)
+        .requireSuccess();
+    Programs.runPsql(cluster.getSqlUrl(), "\\copy arrow_csv FROM '%s' CSV HEADER".formatted(file))
+        .requireSuccess();
+
+    assertThat(cluster.queryRows("SELECT coalesce(note, 'none') FROM arrow_csv ORDER BY id"))
+        .containsExactly("a", "a", "", "", "none", "none");
   }
 
   @Test

@@ -60,7 +60,7 @@ public final class ServerSettings {
       Setting.ofBytes(
               "server.max_request_size",
               "2MiB",
-              "Largest wire protocol message or HTTP request body.")
+              "Largest HTTP request body, or wire protocol message other than the data of COPY.")
           .requireRange("1KiB", "1GiB");
   public static final Setting<Duration> SHUTDOWN_TIMEOUT = QueryService.SHUTDOWN_TIMEOUT;
   public static final Setting<Duration> WARM_UP_TIMEOUT =

@@ -13,15 +13,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Splits the client's bytes into {@link FrontendMessage}s. A message of an authenticated client
  * that is oversized, or for which the node has no memory, is skipped and passed on as a {@link
- * RejectedMessage}, so the connection stays usable.
+ * RejectedMessage}, so the connection stays usable. The boundaries of CopyData messages have no
+ * meaning, so one of any size is passed on as several small ones.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
   private static final int MAX_HANDSHAKE_BYTES = 10_000;
+  private static final int MAX_COPY_PART_BYTES = 64 << 10;
 
   private boolean expectsStartupPacket = true;
   private boolean isAuthenticated;
   private long maxBodyBytes = MAX_HANDSHAKE_BYTES;
   private long bytesToSkip;
+
+  /** The bytes of the arriving CopyData message that belong to no part yet. */
+  private long remainingCopyBytes;
 
   private final MemoryPool.Owner memoryOwner;
 
@@ -55,13 +60,15 @@ final class FrameDecoder extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
     if (bytesToSkip > 0) {
-      int skippedBytes = (int) Math.min(bytesToSkip, input.readableBytes());
-      input.skipBytes(skippedBytes);
-      bytesToSkip -= skippedBytes;
+      skipBody(input);
       return;
     }
     if (message != null) {
       receiveBody(message, input, output);
+      return;
+    }
+    if (remainingCopyBytes > 0) {
+      beginCopyPart(input, output);
       return;
     }
     int headerBytes = expectsStartupPacket ? 4 : 5;
@@ -79,20 +86,52 @@ final class FrameDecoder extends ByteToMessageDecoder {
           ErrorCode.PROTOCOL_VIOLATION, "Invalid message length: bodyBytes=" + bodyBytes);
     }
     input.skipBytes(headerBytes);
+    if (type == 'd' && isAuthenticated) {
+      remainingCopyBytes = bodyBytes;
+      beginCopyPart(input, output);
+    } else if (bodyBytes > maxBodyBytes) {
+      rejectMessage(
+          type,
+          bodyBytes,
+          new LogLakeException(
+              ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+              "Message of %d bytes exceeds server.max_request_size=%d"
+                  .formatted(bodyBytes, maxBodyBytes)),
+          output);
+    } else {
+      beginMessage(type, (int) bodyBytes, input, output);
+    }
+  }
+
+  private void beginCopyPart(ByteBuf input, List<Object> output) {
+    int partBytes = (int) Math.min(remainingCopyBytes, MAX_COPY_PART_BYTES);
+    remainingCopyBytes -= partBytes;
+    beginMessage('d', partBytes, input, output);
+  }
+
+  private void beginMessage(char type, int bodyBytes, ByteBuf input, List<Object> output) {
     try {
-      if (bodyBytes > maxBodyBytes) {
-        throw new LogLakeException(
-            ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-            "Message of %d bytes exceeds server.max_request_size=%d"
-                .formatted(bodyBytes, maxBodyBytes));
-      }
-      message = new FrontendMessage(type, (int) bodyBytes, new RequestMemory(memoryOwner));
+      message = new FrontendMessage(type, bodyBytes, new RequestMemory(memoryOwner));
       receivedBytes = 0;
       receiveBody(message, input, output);
     } catch (LogLakeException refusal) {
-      bytesToSkip = bodyBytes;
-      output.add(new RejectedMessage(type, refusal));
+      rejectMessage(type, bodyBytes, refusal, output);
+      // ByteToMessageDecoder requires that a call with output consumes input.
+      skipBody(input);
     }
+  }
+
+  private void rejectMessage(
+      char type, long bodyBytes, LogLakeException cause, List<Object> output) {
+    bytesToSkip = bodyBytes + remainingCopyBytes;
+    remainingCopyBytes = 0;
+    output.add(new RejectedMessage(type, cause));
+  }
+
+  private void skipBody(ByteBuf input) {
+    int skippedBytes = (int) Math.min(bytesToSkip, input.readableBytes());
+    input.skipBytes(skippedBytes);
+    bytesToSkip -= skippedBytes;
   }
 
   private void receiveBody(FrontendMessage target, ByteBuf input, List<Object> output) {

@@ -31,27 +31,35 @@ FROM system.columns JOIN pg_catalog.pg_type ON oid = type_oid
 WHERE NOT is_hidden;
 
 CREATE VIEW pg_catalog.pg_type AS
-WITH base_types (oid, array_oid, name, display_name, length, category) AS (VALUES
-  (16, 1000, 'bool', 'boolean', 1, 'B'), (17, 1001, 'bytea', 'bytea', -1, 'U'),
-  (19, 1003, 'name', 'name', 64, 'S'), (20, 1016, 'int8', 'bigint', 8, 'N'),
-  (21, 1005, 'int2', 'smallint', 2, 'N'), (23, 1007, 'int4', 'integer', 4, 'N'),
-  (25, 1009, 'text', 'text', -1, 'S'), (26, 1028, 'oid', 'oid', 4, 'N'),
-  (114, 199, 'json', 'json', -1, 'U'), (700, 1021, 'float4', 'real', 4, 'N'),
-  (701, 1022, 'float8', 'double precision', 8, 'N'), (18, 1002, 'char', '"char"', 1, 'Z'),
-  (3802, 3807, 'jsonb', 'jsonb', -1, 'U'),
-  (1043, 1015, 'varchar', 'character varying', -1, 'S'), (1082, 1182, 'date', 'date', 4, 'D'),
-  (1114, 1115, 'timestamp', 'timestamp without time zone', 8, 'D'),
-  (1184, 1185, 'timestamptz', 'timestamp with time zone', 8, 'D'),
-  (1186, 1187, 'interval', 'interval', 16, 'T'), (1700, 1231, 'numeric', 'numeric', -1, 'N'))
+WITH base_types (oid, array_oid, name, display_name, length, category, input_oid, output_oid, receive_oid, send_oid) AS (VALUES
+  (16, 1000, 'bool', 'boolean', 1, 'B', 1242, 1243, 2436, 2437),
+  (17, 1001, 'bytea', 'bytea', -1, 'U', 1244, 31, 2412, 2413),
+  (19, 1003, 'name', 'name', 64, 'S', 34, 35, 2422, 2423),
+  (20, 1016, 'int8', 'bigint', 8, 'N', 460, 461, 2408, 2409),
+  (21, 1005, 'int2', 'smallint', 2, 'N', 38, 39, 2404, 2405),
+  (23, 1007, 'int4', 'integer', 4, 'N', 42, 43, 2406, 2407),
+  (25, 1009, 'text', 'text', -1, 'S', 46, 47, 2414, 2415),
+  (26, 1028, 'oid', 'oid', 4, 'N', 1798, 1799, 2418, 2419),
+  (114, 199, 'json', 'json', -1, 'U', 321, 322, 323, 324),
+  (700, 1021, 'float4', 'real', 4, 'N', 200, 201, 2424, 2425),
+  (701, 1022, 'float8', 'double precision', 8, 'N', 214, 215, 2426, 2427),
+  (18, 1002, 'char', '"char"', 1, 'Z', 1245, 33, 2434, 2435),
+  (3802, 3807, 'jsonb', 'jsonb', -1, 'U', 3806, 3804, 3805, 3803),
+  (1043, 1015, 'varchar', 'character varying', -1, 'S', 1046, 1047, 2432, 2433),
+  (1082, 1182, 'date', 'date', 4, 'D', 1084, 1085, 2468, 2469),
+  (1114, 1115, 'timestamp', 'timestamp without time zone', 8, 'D', 1312, 1313, 2474, 2475),
+  (1184, 1185, 'timestamptz', 'timestamp with time zone', 8, 'D', 1150, 1151, 2476, 2477),
+  (1186, 1187, 'interval', 'interval', 16, 'T', 1160, 1161, 2478, 2479),
+  (1700, 1231, 'numeric', 'numeric', -1, 'N', 1701, 1702, 2460, 2461))
 SELECT oid::oid, typname, 11::oid AS typnamespace, 10::oid AS typowner, typlen,
   'b'::"char" AS typtype, typcategory, true AS typisdefined, ','::"char" AS typdelim,
   0::oid AS typrelid, typelem::oid, typarray::oid,
-  (CASE typelem WHEN 0 THEN 0 ELSE 750 END)::oid AS typinput, 0::oid AS typreceive,
+  typinput::regproc, typoutput::regproc, typreceive::regproc, typsend::regproc,
   false AS typnotnull, 0::oid AS typbasetype, -1 AS typtypmod, 0 AS typndims, 0::oid AS typcollation,
   NULL::text AS typdefault, NULL::text[] AS typacl, display_name
-FROM (SELECT oid, name, length, category, 0, array_oid, display_name FROM base_types
-  UNION ALL SELECT array_oid, '_' || name, -1, 'A', oid, 0, display_name || '[]' FROM base_types)
-  AS types (oid, typname, typlen, typcategory, typelem, typarray, display_name);
+FROM (SELECT oid, name, length, category, 0, array_oid, display_name, input_oid, output_oid, receive_oid, send_oid FROM base_types
+  UNION ALL SELECT array_oid, '_' || name, -1, 'A', oid, 0, display_name || '[]', 750, 751, 2400, 2401 FROM base_types)
+  AS types (oid, typname, typlen, typcategory, typelem, typarray, display_name, typinput, typoutput, typreceive, typsend);
 
 CREATE VIEW pg_catalog.pg_roles AS
 SELECT user_name AS rolname, role = 'admin' AS rolsuper, true AS rolinherit,
@@ -174,9 +182,20 @@ CREATE FUNCTION to_regnamespace(namespace_name) AS
   (SELECT oid FROM pg_catalog.pg_namespace
    WHERE 'public.' || nspname = qualify_relation_name(namespace_name))::regnamespace;
 CREATE FUNCTION regprocin(function_name) AS parse_oid('stored function', function_name, to_regproc(function_name));
-CREATE FUNCTION regprocout(function_oid) AS format_oid(function_oid, ARRAY[750], ARRAY['array_in']);
+CREATE FUNCTION regprocout(function_oid) AS
+  format_oid(function_oid, (SELECT array_agg(oid ORDER BY oid) FROM pg_catalog.type_functions),
+    (SELECT array_agg(proname ORDER BY oid) FROM pg_catalog.type_functions));
 CREATE FUNCTION to_regproc(function_name) AS
-  (CASE WHEN function_name IN ('array_in', 'pg_catalog.array_in') THEN 750 END)::regproc;
+  (SELECT oid FROM pg_catalog.type_functions WHERE proname = regexp_replace(function_name, '^pg_catalog\.', ''))::regproc;
+-- Drivers such as ADBC select a type's decoder by the name of its receive function.
+CREATE VIEW pg_catalog.type_functions AS
+SELECT CASE suffix WHEN 'in' THEN typinput::oid WHEN 'out' THEN typoutput::oid
+    WHEN 'recv' THEN typreceive::oid ELSE typsend::oid END AS oid,
+  CASE WHEN typelem <> 0 THEN 'array_'
+    WHEN typname IN ('json', 'jsonb', 'date', 'timestamp', 'timestamptz', 'interval', 'numeric') THEN typname || '_'
+    ELSE typname END || suffix AS proname
+FROM pg_catalog.pg_type CROSS JOIN (VALUES ('in'), ('out'), ('recv'), ('send')) AS suffixes (suffix)
+WHERE typelem = 0 OR typname = '_bool';
 CREATE FUNCTION regclassin(class_name) AS parse_oid('relation', class_name, to_regclass(class_name));
 CREATE FUNCTION regclassout(class_oid) AS
   format_oid(class_oid,
