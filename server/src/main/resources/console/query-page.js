@@ -190,10 +190,10 @@ function exportCsv() {
   setTimeout(() => URL.revokeObjectURL(url), 60_000);
 }
 
-function createTableEntry({ name, columns, isView }, index) {
+function createTableEntry({ name, sql_name: sqlName, columns, isView }, index) {
   const previewTable = () => {
     view = "table";
-    executeStatement(`SELECT * FROM "${name.replaceAll('"', '""')}" LIMIT 100`);
+    executeStatement(`SELECT * FROM ${sqlName} LIMIT 100`);
   };
   return createElement(
     "details",

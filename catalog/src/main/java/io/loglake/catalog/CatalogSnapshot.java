@@ -29,6 +29,9 @@ public interface CatalogSnapshot extends AutoCloseable {
   /** Returns a batch on this snapshot's tables and properties, which is never committed. */
   DefinitionBatch createValidationBatch();
 
+  /** As {@link #getProperties}, for one key. */
+  Optional<Catalog.Property> findProperty(String key);
+
   /** Returns the table called {@code name}, or throws {@code UNDEFINED_TABLE}. */
   default TableSnapshot getTable(String name) {
     return findTable(name)

@@ -8,6 +8,7 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.ReplayProgress;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableSnapshot;
 import java.io.IOException;
 import java.net.URLDecoder;
@@ -17,14 +18,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.iceberg.rest.responses.ErrorResponse;
 import org.apache.iceberg.rest.responses.ErrorResponseParser;
 
-/** The read operations of the Iceberg REST catalog protocol. All tables are in one namespace. */
+/** The read operations of the Iceberg REST catalog protocol. Each schema is a namespace. */
 public final class RestCatalogHandler implements HttpHandler {
   public static final String PATH_PREFIX = "/iceberg/";
-  private static final String NAMESPACE = "public";
   private static final String NAMESPACE_ENDPOINT = "/v1/{prefix}/namespaces/{namespace}";
   private static final List<String> ENDPOINTS =
       List.of(
@@ -111,13 +112,14 @@ public final class RestCatalogHandler implements HttpHandler {
       throw new HttpFailure(
           404, "NotFoundException", "No such endpoint: " + exchange.getRequestURI().getPath());
     }
-    if (path.size() > 2 && !path.get(2).equals(NAMESPACE)) {
+    Set<String> schemaNames = user.schemaNames().get();
+    if (path.size() > 2 && !schemaNames.contains(path.get(2))) {
       throw new HttpFailure(
           404,
           // The Java client looks for a metadata table only after NoSuchTableException.
           path.size() == 5 ? "NoSuchTableException" : "NoSuchNamespaceException",
-          "Namespace \"%s\" does not exist; all tables are in \"%s\""
-              .formatted(path.get(2), NAMESPACE));
+          "Namespace \"%s\" does not exist, or the user has no USAGE privilege on it"
+              .formatted(path.get(2)));
     }
     return switch (path.size()) {
       case 2 ->
@@ -126,32 +128,43 @@ public final class RestCatalogHandler implements HttpHandler {
               Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "")
                       .matches("(.*&)?parent=[^&].*")
                   ? List.of()
-                  : List.of(List.of(NAMESPACE)));
-      case 3 -> Map.of("namespace", List.of(NAMESPACE), "properties", Map.of());
-      case 4 -> listTables(user);
-      default -> loadTable(exchange, path.get(4), user);
+                  : schemaNames.stream().map(List::of).toList());
+      case 3 -> Map.of("namespace", List.of(path.get(2)), "properties", Map.of());
+      case 4 -> listTables(path.get(2), schemaNames, user);
+      default -> loadTable(exchange, new RelationName(path.get(2), path.get(4)), schemaNames, user);
     };
   }
 
-  private Map<String, Object> listTables(S3Credentials.KeyOwner user) {
+  private Map<String, Object> listTables(
+      String namespace, Set<String> schemaNames, S3Credentials.KeyOwner user) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       return Map.of(
           "identifiers",
           snapshot.getTables().stream()
               .filter(table -> user.canReadTable(table.getDefinition().tableId()))
-              .map(table -> table.getDefinition().name())
+              .map(
+                  table ->
+                      RelationName.parseCatalogName(
+                          table.getDefinition().name(), schemaNames::contains))
+              .filter(name -> name.schemaName().equals(namespace))
+              .map(RelationName::name)
               .sorted()
-              .map(name -> Map.of("namespace", List.of(NAMESPACE), "name", name))
+              .map(name -> Map.of("namespace", List.of(namespace), "name", name))
               .toList());
     }
   }
 
   private Map<String, Object> loadTable(
-      HttpExchange exchange, String tableName, S3Credentials.KeyOwner user) {
+      HttpExchange exchange,
+      RelationName name,
+      Set<String> schemaNames,
+      S3Credentials.KeyOwner user) {
+    String tableName = name.toCatalogName();
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       TableSnapshot table =
           snapshot
               .findTable(tableName)
+              .filter(_ -> name.isValid(schemaNames::contains))
               .orElseThrow(
                   () ->
                       new HttpFailure(

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -52,12 +53,14 @@ public final class S3Credentials {
    *
    * @param passwordFingerprint equal on all nodes; changes with the user's password
    * @param readableTableIds tests whether the user has the SELECT privilege on a table
+   * @param schemaNames returns the schemas that the user may use
    */
   public record KeyOwner(
       String userName,
       String passwordFingerprint,
       BooleanSupplier isRestricted,
-      LongPredicate readableTableIds) {
+      LongPredicate readableTableIds,
+      Supplier<Set<String>> schemaNames) {
     boolean canReadTable(long tableId) {
       return readableTableIds.test(tableId);
     }

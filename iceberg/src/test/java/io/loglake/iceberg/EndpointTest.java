@@ -49,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -74,10 +75,10 @@ import org.junit.jupiter.api.Test;
 class EndpointTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final TableIdentifier EVENTS = TableIdentifier.of("public", "events");
-
   private final AtomicBoolean isRestricted = new AtomicBoolean();
   private final S3Credentials.KeyOwner reader =
-      new S3Credentials.KeyOwner("reader", "password", isRestricted::get, _ -> true);
+      new S3Credentials.KeyOwner(
+          "reader", "password", isRestricted::get, _ -> true, () -> Set.of("public"));
   private final AtomicLong catalogMillis = new AtomicLong(START_MILLIS);
   private final InstantSource catalogTime = () -> Instant.ofEpochMilli(catalogMillis.get());
   private final LocalCatalog catalog = new LocalCatalog(catalogTime.withZone(ZoneOffset.UTC));

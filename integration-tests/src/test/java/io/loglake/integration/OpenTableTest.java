@@ -177,6 +177,65 @@ class OpenTableTest {
   }
 
   @Test
+  void enforcesSchemasRolesAndColumnGrantsOnEveryRoute() throws SQLException {
+    cluster.execute("CREATE SCHEMA crm");
+    cluster.execute(
+        "CREATE TABLE loglake.crm.people (id BIGINT, email VARCHAR) WITH (kafka_partitions = '1')");
+    cluster.produce(
+        "crm.people", List.of("private payload", "{\"id\": 1, \"email\": \"private\"}"));
+    cluster.waitForRowCount("loglake.crm.people", 1);
+    runScript(
+        """
+        sql.execute("CREATE USER crm_guest PASSWORD 'secret' ROLE restricted; CREATE ROLE crm_readers; GRANT crm_readers TO crm_guest")
+        sql.execute("GRANT USAGE ON SCHEMA crm TO crm_readers; GRANT SELECT ON crm.people TO crm_readers")
+        guest = psycopg.connect(sql_url, user="crm_guest", password="secret", options="-c search_path=crm", autocommit=True)
+        guest_catalog = open_catalog("crm_guest:secret")
+        def query_http(statement):
+            return requests.post(other_http_url + "/v1/query", json={"sql": statement}, auth=("crm_guest", "secret"))
+        def list_tables(path):
+            return requests.get(other_http_url + path, auth=("crm_guest", "secret")).json()["tables"]
+        def list_system_tables_with_rows():
+            names = "rejected_records files tables snapshots source_offsets ingest_partitions".split()
+            return [name for name in names if guest.execute(f"SELECT 1 FROM system.{name} WHERE table_name = 'crm.people'").fetchall()]
+        def assert_files_are_denied():
+            assert list_system_tables_with_rows() == [] and list_tables("/v1/status") == []
+            assert query_http("TABLE crm.people").status_code == 403
+            assert_raises(psycopg.errors.InsufficientPrivilege, lambda: guest.execute("COPY crm.people TO STDOUT"))
+            assert_raises((exceptions.ForbiddenError, exceptions.NoSuchTableError), lambda: guest_catalog.load_table("crm.people"))
+            assert_raises((exceptions.ForbiddenError, exceptions.NoSuchTableError), lambda: guest_catalog.load_table(("public", "crm.people")))
+            assert_raises(OSError, lambda: table.scan().to_arrow())
+        assert guest_catalog.list_namespaces() == [("crm",), ("public",)]
+        assert guest_catalog.list_tables("crm") == [("crm", "people")] and guest_catalog.list_tables("public") == []
+        table = guest_catalog.load_table("crm.people")
+        assert table.scan().to_arrow().to_pylist() == [{"id": 1, "email": "private"}]
+        assert len(list_system_tables_with_rows()) == 6
+
+        sql.execute("REVOKE USAGE ON SCHEMA crm FROM crm_readers")
+        assert_files_are_denied()
+        assert guest_catalog.list_namespaces() == [("public",)] and list_tables("/v1/tables") == []
+        assert guest.execute("SELECT 1 FROM pg_class WHERE relname = 'people' UNION SELECT 1 FROM pg_namespace WHERE nspname = 'crm'").fetchall() == []
+
+        sql.execute("GRANT USAGE ON SCHEMA crm TO crm_guest; REVOKE crm_readers FROM crm_guest; GRANT SELECT (id) ON crm.people TO crm_guest")
+        assert_files_are_denied()
+        assert guest_catalog.list_tables("crm") == []
+        assert query_http("SELECT id FROM crm.people").json()["rows"] == [[1]]
+        assert [(entry["sql_name"], column["name"]) for entry in list_tables("/v1/tables") for column in entry["columns"]] == [("crm.people", "id")]
+        assert guest.execute("SELECT attname FROM pg_attribute WHERE attrelid = 'people'::regclass").fetchall() == [("id",)]
+        with guest.cursor().copy("COPY crm.people (id) TO STDOUT") as copy:
+            assert list(copy.rows()) == [("1",)]
+        for statement in ["COPY people (email) TO STDOUT", "COPY people FROM STDIN"]:
+            assert_raises(psycopg.errors.InsufficientPrivilege, lambda: guest.execute(statement))
+
+        sql.execute("GRANT CREATE ON SCHEMA crm TO crm_guest")
+        guest.execute("CREATE TABLE notes (id BIGINT)")
+        with guest.cursor().copy("COPY notes FROM STDIN") as copy:
+            copy.write_row([7])
+        assert guest_catalog.load_table("crm.notes").scan().to_arrow().to_pylist() == [{"id": 7}]
+        sql.execute("DROP SCHEMA crm CASCADE")
+        """);
+  }
+
+  @Test
   void assignsEachSchemaItsOwnId() {
     runScript(
         """

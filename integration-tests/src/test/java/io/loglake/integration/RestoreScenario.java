@@ -54,6 +54,13 @@ final class RestoreScenario {
               "CREATE VIEW sample_ids AS SELECT id FROM sample",
               "CREATE USER reader PASSWORD 'password' ROLE restricted",
               "GRANT SELECT ON sample_ids TO reader",
+              "CREATE ROLE analysts",
+              "GRANT analysts TO reader",
+              "CREATE SCHEMA reports AUTHORIZATION analysts",
+              "CREATE TABLE reports.totals AS SELECT 1 AS id, 2 AS total",
+              "GRANT SELECT (id) ON reports.totals TO analysts",
+              "CREATE VIEW reports.ids AS SELECT id FROM reports.totals",
+              "ALTER VIEW reports.ids OWNER TO reader",
               "INSERT INTO sample VALUES (7)",
               "DELETE FROM sample WHERE id = 1")) {
         cluster.execute(sql);
@@ -65,7 +72,12 @@ final class RestoreScenario {
 
       assertCountsUpperHalf(cluster, "quantity", 1000);
       tool.getCatalog().openLatestSnapshot().close();
-      assertThat(tool.getCatalog().getProperties("user/")).containsOnlyKeys("user/reader");
+      assertThat(tool.getCatalog().getProperties("user/"))
+          .containsOnlyKeys("user/reader", "user/analysts");
+      assertThat(
+              cluster.queryRows(
+                  "SELECT viewowner FROM reports.ids, pg_views WHERE schemaname = 'reports' AND has_schema_privilege('reader', 'reports', 'CREATE') AND NOT has_column_privilege('reader', 'reports.totals', 'total', 'SELECT')"))
+          .containsExactly("reader");
       assertThat(
               cluster.queryRows(
                   "SELECT id FROM sample_ids WHERE has_table_privilege('reader', 'sample_ids', 'SELECT') AND NOT has_table_privilege('reader', 'sample', 'SELECT') ORDER BY id"))

@@ -46,6 +46,7 @@ import io.loglake.server.http.QueryEndpoint;
 import io.loglake.server.http.StatusEndpoint;
 import io.loglake.server.postgres.PostgresServer;
 import io.loglake.server.warmup.QueryWarmUp;
+import io.loglake.sql.Privileges;
 import io.loglake.sql.SqlService;
 import io.loglake.sql.UserAccount;
 import io.loglake.sql.UserIdentity;
@@ -417,12 +418,14 @@ public final class Node implements AutoCloseable {
 
   private S3Credentials.KeyOwner createKeyOwner(Credential credential, SqlService sql) {
     // The lookup of credential has synchronized the local replica.
-    Supplier<UserAccount> account = Suppliers.memoize(() -> sql.getLocalAccount(credential.user()));
+    Supplier<Privileges> privileges =
+        Suppliers.memoize(() -> sql.getLocalPrivileges(credential.user()));
     return new S3Credentials.KeyOwner(
         credential.user().name(),
         computeFingerprint(credential),
-        () -> account.get().isRestricted(),
-        tableId -> account.get().canReadTable(tableId));
+        () -> privileges.get().isRestricted(),
+        tableId -> privileges.get().canReadTable(tableId),
+        () -> privileges.get().listUsableSchemaNames());
   }
 
   private boolean isRestrictedUser(UserIdentity user) {

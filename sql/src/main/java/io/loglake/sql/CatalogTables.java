@@ -3,6 +3,7 @@ package io.loglake.sql;
 import static io.loglake.sql.SystemSchema.createRow;
 
 import io.loglake.core.table.Column;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
@@ -10,16 +11,21 @@ import io.loglake.core.type.DataType;
 import io.loglake.core.type.PostgresType;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.sql.SystemSchema.Dependency;
+import io.loglake.sql.binder.RelationId;
 import io.loglake.sql.binder.ViewDefinition;
+import io.loglake.sql.binder.ViewDefinition.ViewColumn;
+import io.loglake.sql.parser.TableReference;
 import io.loglake.sql.plan.Relation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The system tables that describe relations, their columns and their grants. */
+/** The system tables that describe relations and their columns. */
 final class CatalogTables {
   /** PostgreSQL gives user objects identifiers from here on. */
   private static final long FIRST_TABLE_OID = 16384;
@@ -31,7 +37,7 @@ final class CatalogTables {
    * The columns of {@code system.relations} other than {@code row_count} and {@code size_bytes}.
    */
   private static final Set<Integer> RELATION_DEFINITION_COLUMN_INDEXES =
-      Set.of(0, 1, 2, 3, 5, 6, 7);
+      Set.of(0, 1, 2, 3, 5, 6, 7, 9, 10, 11, 12);
 
   private static final int RELATION_SIZE_COLUMN_INDEX = 8;
 
@@ -44,7 +50,8 @@ final class CatalogTables {
   void defineRelationTables() {
     systemSchema.defineSource(
         "relations",
-        "schema_name text, table_name text, table_oid oid, column_count int4, row_count int8, options text[], is_view bool, definition text, size_bytes int8",
+        "schema_name text, table_name text, table_oid oid, column_count int4, row_count int8, options text[], is_view bool, definition text, size_bytes int8, "
+            + "schema_oid oid, owner_name text, owner_oid oid, is_visible bool",
         Dependency.createForDefinitionColumns(RELATION_DEFINITION_COLUMN_INDEXES),
         this::createRelationSource);
     systemSchema.defineTable(
@@ -52,19 +59,6 @@ final class CatalogTables {
         "schema_name text, table_name text, table_oid oid, column_name text, ordinal_position int4, data_type text, is_nullable bool, is_hidden bool, column_role text, type_oid oid, type_modifier int4",
         Dependency.DEFINITIONS,
         this::streamColumns);
-  }
-
-  void defineGrantTables() {
-    systemSchema.defineTable(
-        "write_grants",
-        "user_name text, table_name text, privilege text",
-        Dependency.DEFINITIONS,
-        CatalogTables::streamWriteGrants);
-    systemSchema.defineTable(
-        "grants",
-        "user_name text, table_name text, table_oid oid",
-        Dependency.DEFINITIONS,
-        CatalogTables::streamGrants);
   }
 
   /** Lists the tables' files only for a plan that reads {@code size_bytes}. */
@@ -89,142 +83,150 @@ final class CatalogTables {
   /** The figures of a table are NULL during its replay, so that clients' listings still work. */
   private Stream<List<@Nullable Object>> streamRelations(
       StatementEnvironment environment, boolean includesSizes) {
+    Privileges viewer = environment.getPrivileges();
+    Map<String, Long> roleOids = PrivilegeTables.computeRoleOids(viewer.getCatalog());
     return Stream.concat(
-        streamTables(environment)
-            .map(
-                table -> {
-                  TableDefinition definition = table.getDefinition();
-                  boolean isComplete = !ReplayCheck.isIncomplete(environment, table);
-                  return createRow(
-                      "public",
-                      definition.name(),
-                      computeOid(definition.tableId()),
-                      definition.schema().columns().size() - Column.HIDDEN_COLUMNS.size(),
-                      isComplete ? table.getRowCount() : null,
-                      definition.options().isEmpty()
-                          ? null
-                          : definition.options().entrySet().stream()
-                              .map(option -> option.getKey() + "=" + option.getValue())
-                              .sorted()
-                              .toList(),
-                      false,
-                      null,
-                      isComplete && includesSizes
-                          ? SystemTables.sumSizeBytes(SystemTables.listFiles(table))
-                          : null);
-                }),
+        environment.listAccessibleTables().stream()
+            .map(table -> describeTable(environment, roleOids, table, includesSizes)),
         streamViews(environment)
             .map(
                 view ->
                     createRow(
-                        view.schema(),
-                        view.name(),
+                        view.name().schemaName(),
+                        view.name().name(),
                         view.oid(),
-                        view.names().size(),
+                        view.columns().size(),
                         null,
                         null,
                         true,
                         view.definition(),
-                        null)));
+                        null,
+                        computeSchemaOid(viewer, view.name()),
+                        view.ownerName(),
+                        roleOids.get(view.ownerName()),
+                        isVisible(environment, view.name()))));
+  }
+
+  private static List<@Nullable Object> describeTable(
+      StatementEnvironment environment,
+      Map<String, Long> roleOids,
+      TableSnapshot table,
+      boolean includesSize) {
+    Privileges viewer = environment.getPrivileges();
+    TableDefinition definition = table.getDefinition();
+    RelationId id = RelationId.ofTable(definition.tableId());
+    RelationName name = viewer.parseCatalogName(definition.name());
+    String ownerName = Ownership.getOwnerName(viewer.getCatalog(), id);
+    boolean isComplete = !ReplayCheck.isIncomplete(environment, table);
+    return createRow(
+        name.schemaName(),
+        name.name(),
+        computeOid(id),
+        definition.schema().columns().size() - Column.HIDDEN_COLUMNS.size(),
+        isComplete && viewer.canSelectAnyColumn(definition) ? table.getRowCount() : null,
+        definition.options().isEmpty()
+            ? null
+            : definition.options().entrySet().stream()
+                .map(option -> option.getKey() + "=" + option.getValue())
+                .sorted()
+                .toList(),
+        false,
+        null,
+        isComplete && includesSize && viewer.canSelectAll(id)
+            ? SystemTables.sumSizeBytes(SystemTables.listFiles(table))
+            : null,
+        computeSchemaOid(viewer, name),
+        ownerName,
+        roleOids.get(ownerName),
+        isVisible(environment, name));
+  }
+
+  private static long computeSchemaOid(Privileges viewer, RelationName name) {
+    return PrivilegeTables.computeSchemaOid(viewer.getCatalog(), name.schemaName());
+  }
+
+  /** Returns whether the search path resolves the unqualified name to {@code name}. */
+  private static boolean isVisible(StatementEnvironment environment, RelationName name) {
+    return environment
+        .findName(new TableReference(null, name.name()))
+        .filter(name::equals)
+        .isPresent();
   }
 
   /** A user's view or a system table, which clients see as a view. */
   private record View(
-      String schema,
-      String name,
+      RelationName name,
       long oid,
-      List<String> names,
-      List<DataType> types,
+      String ownerName,
+      List<ViewColumn> columns,
+      IntPredicate columnFilter,
       @Nullable String definition) {}
 
   private Stream<View> streamViews(StatementEnvironment environment) {
     return Stream.concat(
-        environment.listReadableViews().stream()
-            .map(
-                view ->
-                    new View(
-                        "public",
-                        view.name(),
-                        computeOid(view),
-                        view.columns().stream().map(ViewDefinition.ViewColumn::name).toList(),
-                        view.columns().stream().map(ViewDefinition.ViewColumn::type).toList(),
-                        view.queryText())),
+        environment.listAccessibleViews().stream()
+            .map(view -> describeView(environment.getPrivileges(), view)),
         systemSchema.getTables().entrySet().stream()
-            .map(
-                entry ->
-                    new View(
-                        "system",
-                        entry.getKey(),
-                        entry.getValue().oid(),
-                        entry.getValue().names(),
-                        entry.getValue().types(),
-                        null)));
+            .map(entry -> describeSystemTable(entry.getKey(), entry.getValue())));
   }
 
-  /** A restricted user sees only its own grants. */
-  private static Stream<List<@Nullable Object>> streamWriteGrants(
-      StatementEnvironment environment) {
-    UserAccount viewer = environment.getUser();
-    return environment.listAccounts().stream()
-        .filter(user -> viewer.isAdmin() || viewer.name().equals(user.name()))
-        .flatMap(
-            user ->
-                user.writeGrants().stream()
-                    .flatMap(
-                        grant ->
-                            environment.findTableName(grant.tableId()).stream()
-                                .map(
-                                    tableName ->
-                                        createRow(
-                                            user.name(), tableName, grant.privilege().name()))));
+  private static View describeView(Privileges viewer, ViewDefinition view) {
+    RelationId id = RelationId.ofView(view.viewId());
+    return new View(
+        viewer.parseCatalogName(view.name()),
+        computeOid(id),
+        Ownership.getOwnerName(viewer.getCatalog(), id),
+        view.columns(),
+        viewer.createColumnFilter(id),
+        view.queryText());
   }
 
-  private static Stream<List<@Nullable Object>> streamGrants(StatementEnvironment environment) {
-    List<TableDefinition> readableTables =
-        streamTables(environment).map(TableSnapshot::getDefinition).toList();
-    List<ViewDefinition> views = environment.listReadableViews();
-    UserAccount viewer = environment.getUser();
-    return environment.listAccounts().stream()
-        .filter(
-            user ->
-                user.isRestricted()
-                    && (!viewer.isRestricted() || viewer.name().equals(user.name())))
-        .flatMap(
-            user ->
-                Stream.concat(
-                    readableTables.stream()
-                        .filter(table -> user.canReadTable(table.tableId()))
-                        .map(
-                            table ->
-                                createRow(user.name(), table.name(), computeOid(table.tableId()))),
-                    views.stream()
-                        .filter(view -> user.canReadView(view.viewId()))
-                        .map(view -> createRow(user.name(), view.name(), computeOid(view)))));
+  private static View describeSystemTable(String name, SystemSchema.Table table) {
+    return new View(
+        new RelationName("system", name),
+        table.oid(),
+        UserDirectory.ADMIN_NAME,
+        IntStream.range(0, table.names().size())
+            .mapToObj(
+                index -> new ViewColumn(index, table.names().get(index), table.types().get(index)))
+            .toList(),
+        _ -> true,
+        null);
   }
 
   private Stream<List<@Nullable Object>> streamColumns(StatementEnvironment environment) {
     return Stream.concat(
-        streamTables(environment)
-            .map(TableSnapshot::getDefinition)
+        environment.listAccessibleTables().stream()
             .flatMap(
-                table ->
-                    IntStream.range(0, table.schema().columns().size())
-                        .filter(index -> !table.schema().columns().get(index).isDropped())
-                        .mapToObj(index -> describeColumn(table, index))),
+                table -> streamTableColumns(environment.getPrivileges(), table.getDefinition())),
         streamViews(environment)
             .flatMap(
                 view ->
-                    IntStream.range(0, view.names().size())
+                    IntStream.range(0, view.columns().size())
+                        .filter(
+                            index -> view.columnFilter().test(view.columns().get(index).fieldId()))
                         .mapToObj(index -> describeColumn(view, index))));
   }
 
+  private static Stream<List<@Nullable Object>> streamTableColumns(
+      Privileges viewer, TableDefinition table) {
+    RelationName name = viewer.parseCatalogName(table.name());
+    IntPredicate columnFilter = viewer.createColumnFilter(RelationId.ofTable(table.tableId()));
+    List<Column> columns = table.schema().columns();
+    return IntStream.range(0, columns.size())
+        .filter(
+            index ->
+                !columns.get(index).isDropped() && columnFilter.test(columns.get(index).fieldId()))
+        .mapToObj(index -> describeColumn(name, table, index));
+  }
+
   private static List<@Nullable Object> describeColumn(View view, int index) {
-    DataType type = view.types().get(index);
+    DataType type = view.columns().get(index).type();
     return createRow(
-        view.schema(),
-        view.name(),
+        view.name().schemaName(),
+        view.name().name(),
         view.oid(),
-        view.names().get(index),
+        view.columns().get(index).name(),
         index + 1,
         type.toString(),
         true,
@@ -234,7 +236,8 @@ final class CatalogTables {
         PostgresType.getModifier(type));
   }
 
-  private static List<@Nullable Object> describeColumn(TableDefinition table, int index) {
+  private static List<@Nullable Object> describeColumn(
+      RelationName name, TableDefinition table, int index) {
     TableSchema schema = table.schema();
     Column column = schema.columns().get(index);
     List<String> roles = new ArrayList<>();
@@ -251,8 +254,8 @@ final class CatalogTables {
       roles.add("path " + column.path());
     }
     return createRow(
-        "public",
-        table.name(),
+        name.schemaName(),
+        name.name(),
         computeOid(table.tableId()),
         column.name(),
         index + 1,
@@ -262,10 +265,6 @@ final class CatalogTables {
         roles.isEmpty() ? null : String.join(", ", roles),
         PostgresType.getOid(column.type()),
         PostgresType.getModifier(column.type()));
-  }
-
-  private static Stream<TableSnapshot> streamTables(StatementEnvironment environment) {
-    return environment.listReadableTables().stream();
   }
 
   /**
@@ -278,6 +277,10 @@ final class CatalogTables {
   }
 
   static long computeOid(ViewDefinition view) {
-    return LAST_VIEW_OID - view.viewId();
+    return computeOid(RelationId.ofView(view.viewId()));
+  }
+
+  static long computeOid(RelationId relation) {
+    return relation.isView() ? LAST_VIEW_OID - relation.id() : computeOid(relation.id());
   }
 }

@@ -15,6 +15,7 @@ import io.loglake.sql.parser.Command;
 import io.loglake.sql.parser.PortalCommand;
 import io.loglake.sql.parser.SqlException;
 import io.loglake.sql.parser.StatementParser;
+import io.loglake.sql.parser.TableReference;
 import io.loglake.sql.plan.PlanBuilder;
 import io.loglake.sql.plan.QueryPlan;
 import java.lang.ref.WeakReference;
@@ -37,11 +38,11 @@ final class ClientSession implements SqlSession {
       List.of(new ResultColumn("QUERY PLAN", DataType.VARCHAR));
   private static final long MAX_IDLE_WRITE_BYTES = 1 << 20;
   private static final String SHOW_TABLES =
-      "SELECT table_name FROM system.relations WHERE schema_name = 'public' ORDER BY 1";
+      "SELECT table_name FROM system.relations WHERE is_visible ORDER BY 1";
   private static final String DESCRIBE_TABLE =
       """
       SELECT column_name, data_type, is_nullable, column_role FROM system.columns
-      WHERE schema_name = '%s' AND table_name = '%s' AND NOT is_hidden ORDER BY ordinal_position""";
+      WHERE table_oid = to_regclass('%s')::oid AND NOT is_hidden ORDER BY ordinal_position""";
 
   private final SqlService service;
   private final UserIdentity user;
@@ -229,21 +230,14 @@ final class ClientSession implements SqlSession {
   }
 
   private Statement prepareDescribe(List<String> name, List<@Nullable DataType> parameterTypes) {
-    String schema = name.size() == 1 ? "public" : name.get(name.size() - 2);
+    String nameSql = TableReference.fromIdentifiers(name).formatSql();
     try {
-      prepareStatement(
-          "TABLE "
-              + StatementParser.quoteIdentifier(schema)
-              + "."
-              + StatementParser.quoteIdentifier(name.getLast()),
-          List.of());
+      prepareStatement("SELECT 1 FROM " + nameSql, List.of());
     } catch (SqlException exception) {
       throw new SqlException(
           exception.getErrorCode(), String.valueOf(exception.getMessage()), 0, exception.getHint());
     }
-    return prepareStatement(
-        DESCRIBE_TABLE.formatted(schema.replace("'", "''"), name.getLast().replace("'", "''")),
-        parameterTypes);
+    return prepareStatement(DESCRIBE_TABLE.formatted(nameSql.replace("'", "''")), parameterTypes);
   }
 
   private Result showParameter(String name) {

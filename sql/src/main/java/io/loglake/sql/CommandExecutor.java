@@ -92,11 +92,7 @@ final class CommandExecutor {
               0,
               "Add: USING %s AT TIME ZONE 'UTC'."
                   .formatted(StatementParser.quoteIdentifier(alter.columnName())));
-      case Command.CreateView create ->
-          executeDefinition(sql, create.withZone(parameters.getTimeZone()), account);
-      case Command.DefineUser define ->
-          executeDefinition(StatementParser.maskPassword(sql), define, account);
-      case Command.Definition definition -> executeDefinition(sql, definition, account);
+      case Command.Definition definition -> executeDefinition(sql, definition);
       case Command.SetParameter set -> {
         checkSnapshotValue(set.name(), set.value(), account);
         transaction.setParameter(set.name(), set.value(), set.isLocal());
@@ -195,8 +191,10 @@ final class CommandExecutor {
     }
   }
 
-  private String executeDefinition(
-      String loggedText, Command.Definition definition, UserAccount account) {
+  private String executeDefinition(String sql, Command.Definition definition) {
+    String loggedText =
+        definition instanceof Command.DefineUser ? StatementParser.maskPassword(sql) : sql;
+    String tag = DefinitionExecutor.getCommandTag(definition);
     return DefinitionLog.recordExecution(
         service,
         processId,
@@ -204,7 +202,12 @@ final class CommandExecutor {
         loggedText,
         () ->
             ClientSession.runPositioned(
-                loggedText, () -> transaction.executeDefinition(definition, account)));
+                sql,
+                () -> {
+                  transaction.executeDefinition(
+                      tag, resolver -> StatementParser.parseStatement(sql, resolver));
+                  return tag;
+                }));
   }
 
   private void checkSnapshotValue(String name, @Nullable String value, UserAccount account) {

@@ -11,13 +11,17 @@ import io.loglake.catalog.TopicEnd;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.sql.binder.RelationId;
 import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.SqlException;
+import io.loglake.sql.parser.TableReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -25,7 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Executes the statements that change tables, views, users and grants. */
+/** Executes the statements that change schemas, tables, views, users and grants. */
 final class DefinitionExecutor {
   private final SqlService service;
   private final Catalog catalog;
@@ -45,12 +49,13 @@ final class DefinitionExecutor {
    */
   record PendingDefinition(
       Command.Definition command,
+      UserIdentity user,
       Set<String> targetIds,
       OptionalLong reservedTableId,
       @Nullable TopicEnd topicEnd)
       implements PendingChanges.Entry {
-    PendingDefinition(Command.Definition command) {
-      this(command, Set.of(), OptionalLong.empty(), null);
+    PendingDefinition(Command.Definition command, UserIdentity user) {
+      this(command, user, Set.of(), OptionalLong.empty(), null);
     }
   }
 
@@ -68,30 +73,6 @@ final class DefinitionExecutor {
     users = service.getUsers();
   }
 
-  static void checkPrivilege(Command.Definition command, UserAccount user) {
-    boolean changesOwnPassword =
-        command instanceof Command.DefineUser change
-            && !change.isNew()
-            && change.name().equals(user.name())
-            && change.isAdmin() == null
-            && change.isRestricted() == null
-            && change.maxConcurrentQueries() == null
-            && change.timeLimitMillis() == null
-            && change.memoryLimitBytes() == null;
-    if (!changesOwnPassword) {
-      checkAdministrator(user, getCommandTag(command));
-    }
-  }
-
-  static void checkAdministrator(UserAccount user, String statementName) {
-    if (!user.isAdmin()) {
-      throw new LogLakeException(
-          ErrorCode.INSUFFICIENT_PRIVILEGE,
-          "permission denied: user \"%s\" has the role %s, and %s requires the role admin"
-              .formatted(user.name(), user.getRoleName(), statementName));
-    }
-  }
-
   /** Adds {@code definitions} to {@code batch}, which is empty and never committed. */
   DefinitionTargets replayDefinitions(DefinitionBatch batch, List<PendingDefinition> definitions) {
     var targets = new DefinitionTargets(batch);
@@ -102,9 +83,9 @@ final class DefinitionExecutor {
   }
 
   /** Returns whether {@code command} is valid in {@code preview}, and is not skipped. */
-  boolean isApplicable(DefinitionBatch preview, Command.Definition command) {
+  boolean isApplicable(DefinitionBatch preview, Command.Definition command, UserIdentity user) {
     try {
-      return addToBatch(preview, new PendingDefinition(command), _ -> {}, _ -> {});
+      return addToBatch(preview, new PendingDefinition(command, user), _ -> {}, _ -> {});
     } catch (LogLakeException _) {
       return false;
     }
@@ -112,12 +93,16 @@ final class DefinitionExecutor {
 
   /** Returns nothing if IF EXISTS or IF NOT EXISTS skips {@code command}. */
   Optional<PendingDefinition> validateDefinition(
-      CatalogSnapshot snapshot, List<PendingDefinition> earlier, Command.Definition command) {
+      CatalogSnapshot snapshot,
+      List<PendingDefinition> earlier,
+      Command.Definition command,
+      UserIdentity user) {
     DefinitionBatch batch = snapshot.createValidationBatch();
     Optional<Set<String>> targetIds =
         replayDefinitions(batch, earlier)
             .recordTargets(
-                command, () -> addToBatch(batch, new PendingDefinition(command), _ -> {}, _ -> {}));
+                command,
+                () -> addToBatch(batch, new PendingDefinition(command, user), _ -> {}, _ -> {}));
     if (targetIds.isEmpty()) {
       return Optional.empty();
     }
@@ -126,6 +111,7 @@ final class DefinitionExecutor {
             command instanceof Command.DefineUser define
                 ? UserDirectory.replacePasswordWithVerifier(define)
                 : command,
+            user,
             targetIds.get(),
             command instanceof Command.CreateTable
                 ? OptionalLong.of(catalog.reserveTableId())
@@ -138,9 +124,22 @@ final class DefinitionExecutor {
                 : null));
   }
 
-  void executeDefinition(Command.Definition command, Caller caller) {
+  /** {@code precondition} throws to prevent the commit of its batch. */
+  void executeDefinition(
+      Command.Definition command, Caller caller, Consumer<DefinitionBatch> precondition) {
+    var definition = new PendingDefinition(command, caller.user());
+    if (command instanceof Command.CreateTable && storesOwner(definition)) {
+      // The owner is stored under the final table id. An invalid statement must not reserve one.
+      addToBatch(catalog.createValidationBatch(), definition, _ -> {}, _ -> {});
+      definition =
+          new PendingDefinition(
+              command, caller.user(), Set.of(), OptionalLong.of(catalog.reserveTableId()), null);
+    }
     commitEntries(
-        List.of(new PendingDefinition(command)), false, caller, catalog::changeDefinitions);
+        List.of(definition),
+        false,
+        caller,
+        builder -> catalog.changeDefinitions(precondition.andThen(builder)));
   }
 
   /**
@@ -159,7 +158,12 @@ final class DefinitionExecutor {
       case Command.DropTable _ -> "DROP TABLE";
       case Command.CreateView _ -> "CREATE VIEW";
       case Command.DropViews _ -> "DROP VIEW";
-      case Command.ChangeGrants change -> change.isGrant() ? "GRANT" : "REVOKE";
+      case Command.CreateSchema _ -> "CREATE SCHEMA";
+      case Command.SetSchemaOwner _ -> "ALTER SCHEMA";
+      case Command.DropSchemas _ -> "DROP SCHEMA";
+      case Command.CreateRole _ -> "CREATE ROLE";
+      case Command.ReassignOwned _ -> "REASSIGN OWNED";
+      case Command.GrantOrRevoke change -> change.isGrant() ? "GRANT" : "REVOKE";
       case Command.DefineUser define -> define.isNew() ? "CREATE ROLE" : "ALTER ROLE";
       case Command.DropUser _ -> "DROP ROLE";
     };
@@ -177,17 +181,14 @@ final class DefinitionExecutor {
             .toList();
     List<String> notices = new ArrayList<>();
     Consumer<DefinitionBatch> authorization =
-        batch -> {
-          UserAccount user = UserDirectory.getAccount(batch, caller.user());
-          commands.forEach(command -> checkPrivilege(command, user));
-        };
+        batch ->
+            DefinitionAuthorizer.checkAdministrator(
+                UserDirectory.getAccount(CatalogReader.of(batch), caller.user()), "RESUME INGEST");
     committer.accept(
         batch -> {
           notices.clear();
-          authorization.accept(batch);
           var targets = new DefinitionTargets(batch);
           List<Consumer<IngestControl>> topicActions = new ArrayList<>();
-          UserAccount user = UserDirectory.getAccount(batch, caller.user());
           for (PendingChanges.Entry entry : entries) {
             switch (entry) {
               case PendingDefinition definition when checksTargets ->
@@ -197,13 +198,16 @@ final class DefinitionExecutor {
               case PendingDefinition definition ->
                   addToBatch(batch, definition, topicActions::add, notices::add);
               case PendingChanges.PendingWrite pending -> {
-                pending.checkPreconditions(batch, user);
+                pending.checkPreconditions(batch, caller.user());
                 if (pending.write().truncates()) {
                   topicActions.add(
                       ingest -> ingest.prepareTruncate(pending.write().table(), batch));
                 }
               }
             }
+          }
+          if (entries.stream().anyMatch(DefinitionExecutor::storesOwner)) {
+            Ownership.deleteUnusedProperties(batch);
           }
           topicActions.forEach(optionalIngest.get()::ifPresent);
           caller.cancellationCheck().run();
@@ -241,17 +245,38 @@ final class DefinitionExecutor {
     }
   }
 
-  /** Returns false if IF EXISTS or IF NOT EXISTS skips {@code command}. */
+  private static boolean storesOwner(PendingChanges.Entry entry) {
+    return entry instanceof PendingDefinition definition
+        && !definition.user().equals(UserIdentity.ADMIN)
+        && (definition.command() instanceof Command.CreateTable
+            || definition.command() instanceof Command.CreateView);
+  }
+
+  /**
+   * Authorizes {@code definition} against {@code batch}, which commits only if no definition has
+   * changed since. Returns false if IF EXISTS or IF NOT EXISTS skips it.
+   */
   private boolean addToBatch(
       DefinitionBatch batch,
       PendingDefinition definition,
       Consumer<Consumer<IngestControl>> topicActionConsumer,
       Consumer<String> noticeConsumer) {
     ViewSchema views = new ViewSchema(service, batch);
+    CatalogReader reader = CatalogReader.of(batch);
+    Privileges privileges = Privileges.readPrivileges(reader, definition.user());
+    var authorizer = new DefinitionAuthorizer(privileges, getCommandTag(definition.command()));
+    authorizer.authorizeCommand(definition.command());
     if (definition.command() instanceof Command.AlterTable alter) {
       ReplayCheck.checkAlteration(batch, alter);
     }
     switch (definition.command()) {
+      case Command.SetRelationOwner set ->
+          Ownership.setOwner(
+              batch,
+              reader
+                  .findRelation(set.tableName())
+                  .orElseThrow(new TableReference(null, set.tableName())::createUndefinedError),
+              UserDirectory.getRole(reader, set.ownerName()).name());
       case Command.AlterTable alter
           when views.findView(alter.tableName()).orElse(null) instanceof ViewDefinition view -> {
         if (!(alter instanceof Command.RenameTable rename)) {
@@ -259,21 +284,15 @@ final class DefinitionExecutor {
               ErrorCode.WRONG_OBJECT_TYPE,
               "\"%s\" is a view: rename it, or use CREATE OR REPLACE VIEW".formatted(view.name()));
         }
-        views.renameView(view, rename.newName());
+        views.renameView(view, rename.newRelationName());
       }
       case Command.CreateTable create -> {
         if (create.ifNotExists() && views.hasRelation(create.name())) {
           return false;
         }
         views.checkNoView(create.name());
-        definition
-            .reservedTableId()
-            .ifPresentOrElse(
-                tableId ->
-                    batch.createTable(tableId, create.name(), create.columns(), create.options()),
-                () -> batch.createTable(create.name(), create.columns(), create.options()));
-        TableOptions.validateNewOptions(create.options());
-        TableDefinition table = batch.getTable(create.name());
+        TableDefinition table =
+            createTable(batch, create, definition.reservedTableId(), privileges.getUser());
         topicActionConsumer.accept(
             control -> control.prepareCreate(table, definition.topicEnd(), batch, noticeConsumer));
       }
@@ -322,26 +341,111 @@ final class DefinitionExecutor {
           batch.recordSkippedDrop(DefinitionKind.TABLE, drop.name());
           return false;
         }
-        TableDefinition table = batch.getTable(drop.name());
-        views.dropDependentViews(table, drop.cascades());
-        batch.dropTable(drop.name());
-        topicActionConsumer.accept(control -> prepareDrop(control, table, batch));
+        dropTable(batch, drop.name(), drop.cascades(), topicActionConsumer);
       }
-      case Command.CreateView create -> views.defineView(create);
+      case Command.CreateView create -> views.defineView(create, privileges);
       case Command.DropViews drop -> views.dropViews(drop);
-      case Command.ChangeGrants change ->
-          UserDirectory.changeGrants(batch, change, views, noticeConsumer);
-      case Command.DefineUser define -> users.defineUser(batch, define);
-      case Command.DropUser drop -> {
-        boolean userExists = UserDirectory.findStoredAccount(batch, drop.name()).isPresent();
-        users.dropUser(batch, drop);
-        if (!userExists) {
-          batch.recordSkippedDrop(DefinitionKind.USER, drop.name());
+      case Command.CreateSchema create -> {
+        UserAccount owner =
+            UserDirectory.getRole(
+                reader, Objects.requireNonNullElse(create.ownerName(), privileges.getUserName()));
+        if (create.ifNotExists() && SchemaDirectory.findSchema(reader, create.name()).isPresent()) {
+          return false;
         }
-        return userExists;
+        SchemaDirectory.createSchema(batch, create.name(), owner.name());
+      }
+      case Command.SetSchemaOwner set ->
+          SchemaDirectory.setOwner(
+              batch,
+              SchemaDirectory.getSchema(reader, set.name()),
+              UserDirectory.getRole(reader, set.ownerName()).name());
+      case Command.DropSchemas drop -> {
+        return dropSchemas(batch, drop, topicActionConsumer);
+      }
+      case Command.ReassignOwned reassign -> {
+        String newOwnerName = UserDirectory.getRole(reader, reassign.newOwnerName()).name();
+        for (String name : reassign.ownerNames()) {
+          Ownership.reassignObjects(
+              batch, UserDirectory.getRole(reader, name).name(), newOwnerName);
+        }
+      }
+      case Command.GrantOrRevoke change ->
+          new GrantExecutor(batch, change, authorizer, noticeConsumer).executeStatement();
+      case Command.DefineUser define -> users.defineUser(batch, define);
+      case Command.CreateRole create -> UserDirectory.createRole(batch, create.name());
+      case Command.DropUser drop -> {
+        return UserDirectory.dropUser(batch, drop);
       }
     }
     return true;
+  }
+
+  /** {@code reservedTableId} is empty for the built-in administrator, and during validation. */
+  private static TableDefinition createTable(
+      DefinitionBatch batch,
+      Command.CreateTable create,
+      OptionalLong reservedTableId,
+      UserAccount creator) {
+    Map<String, String> options =
+        creator.isAdmin()
+            ? create.options()
+            : DefaultTopics.isolateTopic(create.options(), reservedTableId.orElse(0));
+    reservedTableId.ifPresentOrElse(
+        tableId -> batch.createTable(tableId, create.name(), create.columns(), options),
+        () -> batch.createTable(create.name(), create.columns(), options));
+    TableOptions.validateNewOptions(options);
+    if (creator.isAdmin()) {
+      DefaultTopics.checkUnusedTopic(batch, create);
+    }
+    TableDefinition table = batch.getTable(create.name());
+    Ownership.setOwner(batch, RelationId.ofTable(table.tableId()), creator.name());
+    return table;
+  }
+
+  private void dropTable(
+      DefinitionBatch batch,
+      String name,
+      boolean cascades,
+      Consumer<Consumer<IngestControl>> topicActionConsumer) {
+    TableDefinition table = batch.getTable(name);
+    new ViewSchema(service, batch).dropDependentViews(table, cascades);
+    batch.dropTable(name);
+    topicActionConsumer.accept(control -> prepareDrop(control, table, batch));
+  }
+
+  /** Returns false if IF EXISTS skips every schema. */
+  private boolean dropSchemas(
+      DefinitionBatch batch,
+      Command.DropSchemas drop,
+      Consumer<Consumer<IngestControl>> topicActionConsumer) {
+    CatalogReader reader = CatalogReader.of(batch);
+    List<SchemaDirectory.Schema> schemas =
+        drop.names().stream()
+            .distinct()
+            .filter(
+                name -> !drop.ifExists() || SchemaDirectory.findSchema(reader, name).isPresent())
+            .map(name -> SchemaDirectory.getSchema(reader, name))
+            .toList();
+    for (SchemaDirectory.Schema schema : schemas) {
+      SchemaDirectory.checkNotPublic(schema);
+      for (String name : SchemaDirectory.listRelationNames(batch, schema)) {
+        if (!drop.cascades()) {
+          throw new SqlException(
+              ErrorCode.DEPENDENT_OBJECTS_EXIST,
+              "schema \"%s\" is not empty: relation=%s".formatted(schema.name(), name),
+              0,
+              "DROP SCHEMA with CASCADE also drops its tables and views.");
+        }
+        if (batch.findTable(name).isPresent()) {
+          dropTable(batch, name, true, topicActionConsumer);
+        } else {
+          new ViewSchema(service, batch)
+              .dropViews(new Command.DropViews(List.of(name), true, true));
+        }
+      }
+      SchemaDirectory.deleteSchema(batch, schema);
+    }
+    return !schemas.isEmpty();
   }
 
   private static boolean hasColumn(TableDefinition table, String name) {

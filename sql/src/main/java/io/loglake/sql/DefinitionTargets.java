@@ -1,9 +1,12 @@
 package io.loglake.sql;
 
+import com.google.common.collect.Streams;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.sql.DefinitionExecutor.PendingDefinition;
+import io.loglake.sql.SchemaDirectory.Schema;
+import io.loglake.sql.binder.RelationId;
 import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
@@ -30,6 +33,7 @@ final class DefinitionTargets {
   private OptionalLong lastCommittedViewId = OptionalLong.empty();
 
   private final Set<String> createdUserNames = new HashSet<>();
+  private final Set<String> createdSchemaNames = new HashSet<>();
 
   /** The transaction's own columns get other field ids after another session's ADD COLUMN. */
   private final List<String> addedColumnIds = new ArrayList<>();
@@ -60,7 +64,7 @@ final class DefinitionTargets {
           if (!definition.targetIds().contains(targetId)) {
             throw new LogLakeException(
                 ErrorCode.SERIALIZATION_FAILURE,
-                "another session replaced, changed or added a table, column, view, user or password that this transaction's %s applies to; retry the transaction"
+                "another session replaced, changed or added a schema, table, column, view, user or password that this transaction's %s applies to; retry the transaction"
                     .formatted(DefinitionExecutor.getCommandTag(definition.command())));
           }
         });
@@ -79,6 +83,10 @@ final class DefinitionTargets {
           .forEach(visitor);
     } else if (command instanceof Command.DefineUser define && define.isNew()) {
       createdUserNames.add(define.name());
+    } else if (command instanceof Command.CreateRole create) {
+      createdUserNames.add(create.name());
+    } else if (command instanceof Command.CreateSchema create && isApplied) {
+      createdSchemaNames.add(create.name());
     } else if (command instanceof Command.AddColumn add && isApplied) {
       findColumnId(add.tableName(), add.column().name()).ifPresent(addedColumnIds::add);
     }
@@ -87,9 +95,37 @@ final class DefinitionTargets {
 
   private Stream<String> streamTargetIds(Command.Definition command) {
     return switch (command) {
-      case Command.CreateTable _ -> Stream.empty();
+      case Command.CreateRole _ -> Stream.empty();
+      case Command.CreateTable create ->
+          streamSchemaIds(List.of(create.relationName().schemaName()));
       case Command.CreateView create ->
-          create.replaces() ? streamRelationIds(List.of(create.name())) : Stream.empty();
+          Stream.concat(
+              streamSchemaIds(List.of(create.relationName().schemaName())),
+              create.replaces() ? streamRelationIds(List.of(create.name())) : Stream.empty());
+      case Command.RenameTable rename ->
+          Stream.concat(
+              streamRelationIds(List.of(rename.tableName())),
+              streamSchemaIds(List.of(rename.newRelationName().schemaName())));
+      case Command.SetRelationOwner set ->
+          Stream.concat(
+              streamRelationIds(List.of(set.tableName())), streamUserIds(List.of(set.ownerName())));
+      case Command.CreateSchema create ->
+          streamUserIds(Stream.ofNullable(create.ownerName()).toList());
+      case Command.SetSchemaOwner set ->
+          Stream.concat(
+              streamSchemaIds(List.of(set.name())), streamUserIds(List.of(set.ownerName())));
+      case Command.DropSchemas drop ->
+          Stream.concat(streamSchemaIds(drop.names()), streamContainedIds(drop.names()));
+      case Command.ReassignOwned reassign ->
+          Streams.concat(
+              streamUserIds(reassign.ownerNames()),
+              streamUserIds(List.of(reassign.newOwnerName())),
+              reassign.ownerNames().stream().flatMap(this::streamOwnedIds));
+      case Command.ChangeSchemaGrants change ->
+          Stream.concat(
+              streamSchemaIds(change.schemaNames()), streamUserIds(change.granteeNames()));
+      case Command.ChangeMemberships change ->
+          Stream.concat(streamUserIds(change.roleNames()), streamUserIds(change.granteeNames()));
       case Command.DropColumn drop -> streamColumnIds(drop.tableName(), drop.columnName());
       case Command.RenameColumn rename -> streamColumnIds(rename.tableName(), rename.columnName());
       case Command.AlterColumnType alter -> streamColumnIds(alter.tableName(), alter.columnName());
@@ -97,7 +133,7 @@ final class DefinitionTargets {
       case Command.DropTable drop -> streamRelationIds(List.of(drop.name()));
       case Command.DropViews drop -> streamRelationIds(drop.names());
       case Command.ChangeGrants change ->
-          Stream.concat(streamGrantedIds(change), streamUserIds(change.userNames()));
+          Stream.concat(streamGrantedIds(change), streamUserIds(change.granteeNames()));
       case Command.DefineUser define ->
           define.isNew() ? Stream.empty() : streamUserIds(List.of(define.name()));
       case Command.DropUser drop -> streamUserIds(List.of(drop.name()));
@@ -141,14 +177,44 @@ final class DefinitionTargets {
 
   /** A REVOKE ON ALL TABLES may also cover later tables, because that grants nothing. */
   private Stream<String> streamGrantedIds(Command.ChangeGrants change) {
-    if (change.relationNames() instanceof List<String> names) {
-      return streamRelationIds(names);
-    }
-    return !change.isGrant()
-        ? Stream.empty()
-        : Stream.concat(
-            batch.listTables().stream().map(table -> formatTableId(table.tableId())),
-            ViewDirectory.listViews(batch).stream().map(view -> formatViewId(view.viewId())));
+    return Streams.concat(
+        streamRelationIds(change.relationNames()),
+        change.relationNames().stream()
+            .flatMap(
+                table ->
+                    change.columnNames().stream()
+                        .flatMap(column -> streamColumnIds(table, column))),
+        streamSchemaIds(change.schemaNames()),
+        change.isGrant() ? streamContainedIds(change.schemaNames()) : Stream.empty());
+  }
+
+  private Stream<String> streamContainedIds(List<String> schemaNames) {
+    return streamSchemas(schemaNames)
+        .flatMap(schema -> SchemaDirectory.listRelationNames(batch, schema).stream())
+        .flatMap(name -> CatalogReader.of(batch).findRelation(name).stream())
+        .map(this::formatRelationId);
+  }
+
+  private Stream<String> streamOwnedIds(String ownerName) {
+    return Stream.concat(
+        Ownership.listOwnedRelations(batch, ownerName).stream().map(this::formatRelationId),
+        streamSchemaIds(
+            Ownership.listOwnedSchemas(batch, ownerName).stream().map(Schema::name).toList()));
+  }
+
+  private Stream<String> streamSchemaIds(List<String> names) {
+    return streamSchemas(names)
+        .filter(schema -> !createdSchemaNames.contains(schema.name()))
+        .map(schema -> "schema/" + schema.schemaId());
+  }
+
+  private Stream<Schema> streamSchemas(List<String> names) {
+    return names.stream()
+        .flatMap(name -> SchemaDirectory.findSchema(CatalogReader.of(batch), name).stream());
+  }
+
+  private String formatRelationId(RelationId relation) {
+    return relation.isView() ? formatViewId(relation.id()) : formatTableId(relation.id());
   }
 
   /** The verifier's random salt distinguishes users whose {@code userId} is 0. */

@@ -1,78 +1,44 @@
 package io.loglake.sql;
 
-import com.google.common.collect.Sets;
-import io.loglake.core.ErrorCode;
-import io.loglake.core.LogLakeException;
-import io.loglake.sql.parser.Command;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.loglake.sql.binder.RelationId;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BinaryOperator;
-import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * The tables and views on which a user has SELECT. Ids are never reused, so a grant ends with its
- * relation and survives a rename.
+ * The tables, views and columns on which a user or role has SELECT. Ids are never reused, so a
+ * grant ends with its object and survives a rename.
  */
-public record Grants(Set<Long> tableIds, Set<Long> viewIds) {
-  static final Grants NONE = new Grants(Set.of(), Set.of());
+public record Grants(
+    Set<Long> tableIds,
+    Set<Long> viewIds,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<ColumnGrant> columns) {
+  static final Grants NONE = new Grants(Set.of(), Set.of(), Set.of());
 
-  /**
-   * Returns {@code user} after {@code command}. The first REVOKE restricts a read_only user to the
-   * other tables that exist. It leaves no view, because a view would keep a table readable after a
-   * later REVOKE.
-   */
-  static UserAccount applyCommand(
-      UserAccount user,
-      Command.ChangeGrants command,
-      ViewSchema schema,
-      Consumer<String> noticeConsumer) {
-    UserAccount account =
-        user.withWriteGrants(WriteGrant.applyCommand(user.writeGrants(), command, schema));
-    if (!command.includesSelect() && (command.isGrant() || !account.isAdmin())) {
-      return account;
-    }
-    Grants named = schema.resolveGrants(command.relationNames());
-    if (account.isRestricted()) {
-      Grants current =
-          Objects.requireNonNull(account.grants()).retainAll(schema.resolveGrants(null));
-      return account.withGrants(
-          command.isGrant() ? current.addAll(named) : current.removeAll(named));
-    }
-    if (command.isGrant()) {
-      noticeConsumer.accept(
-          "user \"%s\" has the role %s and reads every table; grants apply to ROLE restricted"
-              .formatted(account.name(), account.getRoleName()));
-      return account;
-    }
-    if (account.isAdmin()) {
-      throw new LogLakeException(
-          ErrorCode.INVALID_PARAMETER_VALUE,
-          "user \"%s\" is an administrator and has every privilege: change its role first"
-              .formatted(account.name()));
-    }
-    noticeConsumer.accept(
-        "user \"%s\" now has the role restricted: all views and new tables need GRANT SELECT"
-            .formatted(account.name()));
-    return account.withGrants(
-        new Grants(schema.resolveGrants(null).tableIds(), Set.of()).removeAll(named));
+  /** SELECT on one column. */
+  public record ColumnGrant(RelationId relation, int fieldId) {}
+
+  public Grants {
+    columns = Objects.requireNonNullElse(columns, Set.of());
   }
 
-  private Grants addAll(Grants other) {
-    return combineIds(other, Sets::union);
+  static Grants of(Set<RelationId> relations, Set<ColumnGrant> columns) {
+    var grants = new Grants(new TreeSet<>(), new TreeSet<>(), columns);
+    relations.forEach(
+        relation -> (relation.isView() ? grants.viewIds : grants.tableIds).add(relation.id()));
+    return grants;
   }
 
-  private Grants removeAll(Grants other) {
-    return combineIds(other, Sets::difference);
+  boolean containsRelation(RelationId relation) {
+    return (relation.isView() ? viewIds : tableIds).contains(relation.id());
   }
 
-  private Grants retainAll(Grants other) {
-    return combineIds(other, Sets::intersection);
-  }
-
-  private Grants combineIds(Grants other, BinaryOperator<Set<Long>> operation) {
-    return new Grants(
-        new TreeSet<>(operation.apply(tableIds, other.tableIds)),
-        new TreeSet<>(operation.apply(viewIds, other.viewIds)));
+  Set<RelationId> listRelations() {
+    return Stream.concat(
+            tableIds.stream().map(RelationId::ofTable), viewIds.stream().map(RelationId::ofView))
+        .collect(Collectors.toSet());
   }
 }

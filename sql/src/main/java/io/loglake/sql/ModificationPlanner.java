@@ -10,6 +10,7 @@ import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.table.RowIds;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
@@ -22,6 +23,7 @@ import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.binder.InsertBinder;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.TableReference;
 import io.loglake.sql.plan.PlanBuilder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -84,19 +86,19 @@ final class ModificationPlanner {
           _ ->
               new Outcome(
                   getStatementName(command),
-                  truncate.tableNames().stream().map(this::createTruncation).toList());
+                  truncate.tables().stream().map(this::createTruncation).toList());
     };
   }
 
-  private TableWrite createTruncation(String tableName) {
-    TableDefinition table = getTable(tableName, Command.WritePrivilege.TRUNCATE);
+  private TableWrite createTruncation(TableReference reference) {
+    TableDefinition table = getTable(reference, Command.WritePrivilege.TRUNCATE);
     ReplayProgress.checkNotPending(environment.previewDefinitions(), table);
     transaction.recordTruncation(table.tableId());
     return TableWrite.createTruncation(table);
   }
 
   private Function<PlanRunner, Outcome> planInsert(Command.Insert insert) {
-    TableDefinition table = getTable(insert.tableName(), Command.WritePrivilege.INSERT);
+    TableDefinition table = getTable(insert.table(), Command.WritePrivilege.INSERT);
     List<Column> targets = listTargets(table, insert.columnNames(), "INSERT");
     List<Column> boundTargets = DecimalColumns.listBoundTargets(table, targets);
     BoundQuery query =
@@ -113,7 +115,7 @@ final class ModificationPlanner {
   }
 
   private Function<PlanRunner, Outcome> planCopy(Command.CopyFrom copy, CopySource source) {
-    TableDefinition table = getTable(copy.tableName(), Command.WritePrivilege.INSERT);
+    TableDefinition table = getTable(copy.table(), Command.WritePrivilege.INSERT);
     List<Column> targets = listTargets(table, copy.columnNames(), "COPY");
     List<Column> fields =
         targets.stream()
@@ -169,7 +171,7 @@ final class ModificationPlanner {
   }
 
   private Function<PlanRunner, Outcome> planDelete(Command.Delete delete) {
-    TableDefinition table = getTable(delete.tableName(), Command.WritePrivilege.DELETE);
+    TableDefinition table = getTable(delete.table(), Command.WritePrivilege.DELETE);
     boolean readsOwnChanges = environment.findPendingWrite(table.name()).isPresent();
     if (!readsOwnChanges
         && environment.getSnapshot().getTable(table.name()).getDefinition().tableId()
@@ -212,7 +214,7 @@ final class ModificationPlanner {
   }
 
   private Function<PlanRunner, Outcome> planRejectedRecordDelete(Command.Selection selection) {
-    DefinitionExecutor.checkAdministrator(
+    DefinitionAuthorizer.checkAdministrator(
         environment.getUser(), "DELETE FROM system.rejected_records");
     // The first names are those of RowIds.listColumns for TableSchema.REJECTED_RECORDS.
     BoundQuery query =
@@ -300,23 +302,26 @@ final class ModificationPlanner {
   }
 
   private Function<PlanRunner, Outcome> planCreateTable(Command.CreateTableAs create) {
-    DefinitionExecutor.checkAdministrator(environment.getUser(), getStatementName(create));
+    RelationName name = environment.getNameResolver().resolveNewName(create.table());
+    new DefinitionAuthorizer(environment.getPrivileges(), getStatementName(create))
+        .checkNewRelation(name);
     BoundQuery query = binder.bindStatement(create.query().tree());
     return runner -> {
-      environment.checkWriteTarget(create.name());
+      environment.checkWriteTarget(name.toCatalogName());
       DefinitionBatch preview = environment.previewDefinitions();
-      if (preview.findTable(create.name()).isPresent()
-          || ViewDirectory.findView(preview, create.name()).isPresent()) {
+      if (CatalogReader.of(preview).findRelation(name.toCatalogName()).isPresent()) {
         if (create.ifNotExists()) {
-          transaction.recordSkippedTarget(environment.getDefinitionSnapshot(), create.name());
+          transaction.recordSkippedTarget(
+              environment.getDefinitionSnapshot(), name.toCatalogName());
           changes.awaitBackup();
           return new Outcome(getStatementName(create), List.of());
         }
         throw new LogLakeException(
-            ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(create.name()));
+            ErrorCode.DUPLICATE_TABLE,
+            "relation \"%s\" already exists".formatted(name.toCatalogName()));
       }
       // An invalid definition fails before the query runs.
-      Command.CreateTable draft = ResultTables.defineTable(create, binder, query, List.of());
+      Command.CreateTable draft = ResultTables.defineTable(name, create, binder, query, List.of());
       preview.createTable(draft.name(), draft.columns(), draft.options());
       if (!ResultTables.needsRows(query)) {
         return createTable(draft, query, sink -> runQuery(runner, query, sink));
@@ -331,7 +336,7 @@ final class ModificationPlanner {
                   return batch;
                 });
         return createTable(
-            ResultTables.defineTable(create, binder, query, cancelableRows),
+            ResultTables.defineTable(name, create, binder, query, cancelableRows),
             query,
             cancelableRows::forEach);
       }
@@ -383,7 +388,15 @@ final class ModificationPlanner {
     return table.schema().columns().stream().filter(column -> !column.isHidden()).toList();
   }
 
-  private TableDefinition getTable(String name, Command.WritePrivilege privilege) {
+  private TableDefinition getTable(TableReference reference, Command.WritePrivilege privilege) {
+    if (reference.schemaName() instanceof String schemaName) {
+      SchemaDirectory.checkNotSystem(schemaName);
+    }
+    String name =
+        environment
+            .findName(reference)
+            .orElseThrow(reference::createUndefinedError)
+            .toCatalogName();
     environment.checkWriteTarget(name);
     DefinitionBatch preview = environment.previewDefinitions();
     if (ViewDirectory.findView(preview, name).isPresent()) {
@@ -392,7 +405,7 @@ final class ModificationPlanner {
           "%s on view \"%s\" is not supported".formatted(privilege, name));
     }
     TableDefinition table = preview.getTable(name);
-    WriteGrant.checkPrivilege(environment.getUser(), privilege, table);
+    WriteGrant.checkPrivilege(environment.getPrivileges().getLatest(), privilege, table);
     return table;
   }
 }

@@ -39,9 +39,9 @@ final class PendingChanges {
   /** {@code totalSize} includes the earlier writes. */
   record PendingWrite(TableWrite write, WriteSize totalSize) implements Entry {
     /** {@code batch} has the DDL that preceded the write. */
-    void checkPreconditions(DefinitionBatch batch, UserAccount user) {
+    void checkPreconditions(DefinitionBatch batch, UserIdentity user) {
       checkDefinition(batch);
-      WriteGrant.checkPrivileges(user, write);
+      WriteGrant.checkPrivileges(Privileges.readPrivileges(CatalogReader.of(batch), user), write);
     }
 
     private void checkDefinition(DefinitionBatch batch) {
@@ -262,7 +262,16 @@ final class PendingChanges {
       case Command.AlterTable alter -> alter.tableName().equals(name);
       case Command.CreateView create -> create.name().equals(name);
       case Command.DropViews drop -> drop.names().contains(name);
-      case Command.ChangeGrants _, Command.DefineUser _, Command.DropUser _ -> false;
+      case Command.DropSchemas drop ->
+          drop.names().stream().anyMatch(schemaName -> name.startsWith(schemaName + "."));
+      case Command.GrantOrRevoke _,
+          Command.CreateSchema _,
+          Command.SetSchemaOwner _,
+          Command.CreateRole _,
+          Command.ReassignOwned _,
+          Command.DefineUser _,
+          Command.DropUser _ ->
+          false;
     };
   }
 }

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The committed tables, views and users that the queries of a transaction have bound. */
 final class ReadSet {
@@ -33,7 +34,10 @@ final class ReadSet {
   private boolean hasListedRelations;
   private boolean hasReadRejectedRecords;
 
-  /** Records a read that depends on which tables and views exist, or on their definitions. */
+  /**
+   * Records a read that depends on which schemas, tables and views exist, or on their definitions
+   * or owners.
+   */
   void recordRelationListing() {
     hasListedRelations = true;
   }
@@ -120,10 +124,13 @@ final class ReadSet {
     }
     DefinitionBatch listed = snapshot.createValidationBatch();
     if (!listed.listTables().equals(batch.listTables())
-        || !ViewDirectory.listViews(listed).equals(ViewDirectory.listViews(batch))) {
+        || !ViewDirectory.listViews(listed).equals(ViewDirectory.listViews(batch))
+        || Stream.of(SchemaDirectory.KEY_PREFIX, Ownership.KEY_PREFIX)
+            .anyMatch(
+                prefix -> !listed.findProperties(prefix).equals(batch.findProperties(prefix)))) {
       throw new LogLakeException(
           ErrorCode.SERIALIZATION_FAILURE,
-          "Another session changed a table or view definition after the transaction read the system catalogs; retry the transaction");
+          "Another session changed a schema, table or view definition after the transaction read the system catalogs; retry the transaction");
     }
   }
 

@@ -38,7 +38,7 @@ final class ReplayCheck {
               true;
           case Command.SetTableOptions set ->
               !Collections.disjoint(set.options().keySet(), DECODING_OPTIONS);
-          case Command.RenameTable _, Command.ResumeIngest _ -> false;
+          case Command.RenameTable _, Command.SetRelationOwner _, Command.ResumeIngest _ -> false;
         };
     if (changesDecoding && batch.findProperty(RestoreKeys.OLDER_BACKUP_KEY).isEmpty()) {
       batch

@@ -5,6 +5,7 @@ import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.core.vector.Batch;
@@ -41,13 +42,17 @@ final class ResultTables {
 
   /** {@code rows} determine the scales of exact NUMERIC outputs. */
   static Command.CreateTable defineTable(
-      Command.CreateTableAs create, Binder binder, BoundQuery query, Iterable<Batch> rows) {
+      RelationName tableName,
+      Command.CreateTableAs create,
+      Binder binder,
+      BoundQuery query,
+      Iterable<Batch> rows) {
     if (create.columnNames().size() > query.names().size()) {
       throw new LogLakeException(ErrorCode.SYNTAX_ERROR, "too many column names were specified");
     }
     Map<String, String> options = new HashMap<>(create.options());
     options.putIfAbsent(TableOptions.SOURCE, "none");
-    if (TableOptions.parse(create.name(), options).hasTopic()) {
+    if (TableOptions.parse(tableName.toCatalogName(), options).hasTopic()) {
       throw new SqlException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "CREATE TABLE AS with a topic is not supported",
@@ -89,7 +94,7 @@ final class ResultTables {
               declaredType.isSmallint(),
               null));
     }
-    return new Command.CreateTable(create.name(), columns, options, false);
+    return new Command.CreateTable(tableName, columns, options, false);
   }
 
   /**

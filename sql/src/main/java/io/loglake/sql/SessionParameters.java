@@ -79,8 +79,7 @@ final class SessionParameters {
     defineVariable("timezone", "UTC", ".+");
     defineFixed("standard_conforming_strings", "on", "on|true");
     defineFixed("bytea_output", "hex", "hex");
-    defineFixed(
-        "search_path", "public", "(\"?\\$user\"?, ?|pg_catalog, ?)*\"?public\"?(, ?pg_catalog)?");
+    defineVariable("search_path", "\"$user\", public", ".*");
     defineVariable("transaction_isolation", "read committed", ISOLATION_LEVELS);
     defineVariable("default_transaction_isolation", "read committed", ISOLATION_LEVELS);
     defineVariable("application_name", "", ".*");
@@ -205,6 +204,10 @@ final class SessionParameters {
           switch (name) {
             case "timezone" -> TimeZones.normalizeSetting(value);
             case "application_name" -> value;
+            case "search_path" -> {
+              SearchPath.parseSetting(value);
+              yield value;
+            }
             default -> lowerCaseValue;
           };
     };
@@ -226,6 +229,10 @@ final class SessionParameters {
     REPORTED_NAMES.forEach(
         name -> reportedValues.put(name, getValue(name.toLowerCase(Locale.ROOT))));
     return reportedValues;
+  }
+
+  String getSearchPath() {
+    return getValue("search_path");
   }
 
   ZoneId getTimeZone() {

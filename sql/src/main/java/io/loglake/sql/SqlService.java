@@ -1,6 +1,7 @@
 package io.loglake.sql;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Setting;
@@ -123,9 +124,13 @@ public final class SqlService {
             startupParameters));
   }
 
-  /** Returns a user as the catalog's local replica has it, or throws INVALID_AUTHORIZATION. */
-  public UserAccount getLocalAccount(UserIdentity user) {
-    return users.getLocalAccount(user);
+  /**
+   * Returns a user's privileges in the catalog's local replica, or throws INVALID_AUTHORIZATION.
+   */
+  public Privileges getLocalPrivileges(UserIdentity user) {
+    try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
+      return Privileges.readPrivileges(CatalogReader.of(snapshot), user);
+    }
   }
 
   /** Returns the views of the catalog's local replica. */

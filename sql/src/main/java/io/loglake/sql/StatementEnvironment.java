@@ -5,6 +5,7 @@ import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TableWrite;
@@ -16,8 +17,12 @@ import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.format.InsertedFileStream;
 import io.loglake.sql.binder.BindEnvironment;
 import io.loglake.sql.binder.BoundQuery;
+import io.loglake.sql.binder.RelationId;
+import io.loglake.sql.binder.SelectPrivileges;
 import io.loglake.sql.binder.SubplanRunner;
 import io.loglake.sql.binder.ViewDefinition;
+import io.loglake.sql.parser.NameResolver;
+import io.loglake.sql.parser.TableReference;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.QueryPlan;
 import java.time.Duration;
@@ -45,6 +50,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   private final SqlService service;
   private final SessionParameters parameters;
   private final UserAccount user;
+  private final String searchPath;
   private final int processId;
   private final Transaction transaction;
   private final CommandExecutor commands;
@@ -55,12 +61,8 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   private volatile @Nullable CatalogSnapshot latestSnapshot;
   private volatile @Nullable CatalogSnapshot transactionSnapshot;
 
-  /**
-   * For a restricted user, the account in {@link #transactionSnapshot}. That snapshot has the rows
-   * and columns that were removed before a later grant.
-   */
-  private volatile UserAccount snapshotUser;
-
+  private volatile @Nullable Privileges privileges;
+  private volatile @Nullable NameResolver nameResolver;
   private volatile ReadSet reads = new ReadSet();
   private volatile boolean readsHiddenValues;
   private @Nullable PlanRunner runner;
@@ -80,19 +82,19 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     this.processId = processId;
     this.parameters = parameters;
     pinnedSnapshotId = parameters.getSnapshotId();
+    searchPath = parameters.getSearchPath();
     // One quorum read serves both the authorization and the statement's snapshot.
     latestSnapshot =
         identity.equals(UserIdentity.ADMIN) ? null : service.getCatalog().openLatestSnapshot();
     try {
       user =
-          service
-              .getUsers()
-              .readAccount(prefix -> getLatestSnapshot().getProperties(prefix), identity);
+          identity.equals(UserIdentity.ADMIN)
+              ? service.getUsers().getLocalAccount(identity)
+              : UserDirectory.getAccount(CatalogReader.of(getLatestSnapshot()), identity);
     } catch (RuntimeException failure) {
       close();
       throw failure;
     }
-    snapshotUser = user;
   }
 
   /** Returns an administrator's environment outside any session, for validating a view. */
@@ -108,7 +110,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   List<TableSnapshot> listReadableTables() {
     recordReadableRelationListing();
     return getSnapshot().getTables().stream()
-        .filter(table -> canReadTable(table.getDefinition().tableId()))
+        .filter(table -> getPrivileges().canReadTable(table.getDefinition().tableId()))
         .toList();
   }
 
@@ -117,8 +119,9 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     recordReadableRelationListing();
     if (pinnedSnapshotId.isEmpty()) {
       getDefinitionSnapshot().getTables().stream()
-          .map(table -> table.getDefinition().tableId())
-          .filter(this::canReadTable)
+          .map(TableSnapshot::getDefinition)
+          .filter(getPrivileges()::canListTable)
+          .map(TableDefinition::tableId)
           .forEach(reads::addTableId);
     }
   }
@@ -131,26 +134,28 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     return listReadableTables();
   }
 
-  List<ViewDefinition> listReadableViews() {
+  /** Returns the tables on which the user has any privilege. */
+  List<TableSnapshot> listAccessibleTables() {
     recordReadableRelationListing();
-    return listViews().stream().filter(view -> canReadView(view.viewId())).toList();
+    return getSnapshot().getTables().stream()
+        .filter(table -> getPrivileges().canListTable(table.getDefinition()))
+        .toList();
+  }
+
+  List<ViewDefinition> listAccessibleViews() {
+    recordReadableRelationListing();
+    return listViews().stream().filter(getPrivileges()::canListView).toList();
   }
 
   /** The user's role and grants select the listed relations. */
-  private void recordReadableRelationListing() {
+  void recordReadableRelationListing() {
     reads.recordRelationListing();
-    reads.addUser(user.name());
+    getPrivileges().listRoleNames().forEach(reads::addUser);
   }
 
   List<UserAccount> listAccounts() {
     reads.recordUserListing();
-    return service.getUsers().listAccounts(getDefinitionSnapshot());
-  }
-
-  /** Returns the name of a table that a grant refers to, also if the user may not read it. */
-  Optional<String> findTableName(long tableId) {
-    reads.recordRelationListing();
-    return getSnapshot().findTable(tableId).map(table -> table.getDefinition().name());
+    return UserDirectory.listAccounts(getPrivileges().getCatalog());
   }
 
   private List<ViewDefinition> listViews() {
@@ -160,14 +165,18 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   @Override
   public List<String> listRelationNames() {
     return Stream.concat(
-            listReadableTables().stream().map(table -> table.getDefinition().name()),
-            listReadableViews().stream().map(ViewDefinition::name))
+            listAccessibleTables().stream().map(table -> table.getDefinition().name()),
+            listAccessibleViews().stream().map(ViewDefinition::name))
         .toList();
   }
 
   @Override
-  public Optional<Long> findRelationOid(String name) {
+  public Optional<Long> findRelationOid(TableReference reference) {
     reads.recordRelationListing();
+    return findName(reference).map(RelationName::toCatalogName).flatMap(this::findOid);
+  }
+
+  private Optional<Long> findOid(String name) {
     return getSnapshot()
         .findTable(name)
         .map(table -> CatalogTables.computeOid(table.getDefinition().tableId()))
@@ -175,7 +184,12 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   }
 
   @Override
-  public void requireTable(String name) {
+  public void requireTable(String tableName) {
+    String name =
+        findName(new TableReference(null, tableName))
+            .map(RelationName::toCatalogName)
+            .filter(found -> getSnapshot().findTable(found).isPresent())
+            .orElse(tableName);
     if (getSnapshot().findTable(name).isEmpty()) {
       throw new LogLakeException(
           ErrorCode.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
@@ -188,29 +202,21 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   @Override
   public Optional<ViewDefinition> findView(String name) {
     transaction.checkViewRead(name);
-    Optional<ViewDefinition> view = ViewDirectory.findView(getDefinitionSnapshot(), name);
+    Optional<ViewDefinition> view =
+        ViewDirectory.findView(CatalogReader.of(getDefinitionSnapshot()), name);
     view.ifPresent(this::recordViewRead);
     return view;
   }
 
   private void recordViewRead(ViewDefinition view) {
-    if (user.canReadView(view.viewId()) && !snapshotUser.canReadView(view.viewId())) {
-      throw createLaterGrantError(view.name());
-    }
     // Replacing or dropping a view changes what it grants, which applies to the next statement.
     if (transactionSnapshot != null
-        && user.isRestricted()
-        && !ViewDirectory.findView(getLatestSnapshot(), view.name()).equals(Optional.of(view))) {
+        && getPrivileges().isRestricted()
+        && !ViewDirectory.findView(CatalogReader.of(getLatestSnapshot()), view.name())
+            .equals(Optional.of(view))) {
       throw PendingChanges.createConcurrentDdlError(view.name());
     }
     reads.addView(view);
-  }
-
-  private static LogLakeException createLaterGrantError(String relationName) {
-    return new LogLakeException(
-        ErrorCode.SERIALIZATION_FAILURE,
-        "SELECT on \"%s\" was granted after the transaction's snapshot; retry the transaction"
-            .formatted(relationName));
   }
 
   @Override
@@ -222,13 +228,63 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   }
 
   @Override
-  public boolean canReadTable(long tableId) {
-    return user.canReadTable(tableId) && snapshotUser.canReadTable(tableId);
+  public Privileges getPrivileges() {
+    Privileges current = privileges;
+    if (current == null) {
+      current = readPrivileges();
+      privileges = current;
+    }
+    return current;
+  }
+
+  /** A user who reads every table now also reads every table of an earlier snapshot. */
+  private Privileges readPrivileges() {
+    CatalogReader catalog = transaction.readDefinitions(getDefinitionSnapshot());
+    if (transactionSnapshot == null || user.isAdmin()) {
+      return new Privileges(catalog, user);
+    }
+    var latest = new Privileges(transaction.readDefinitions(getLatestSnapshot()), user);
+    return (latest.isRestricted()
+            ? Privileges.readPrivileges(catalog, user.getIdentity())
+            : new Privileges(catalog, user))
+        .limitTo(latest);
   }
 
   @Override
-  public boolean canReadView(long viewId) {
-    return user.canReadView(viewId) && snapshotUser.canReadView(viewId);
+  public SelectPrivileges getOwnerPrivileges(ViewDefinition view) {
+    Privileges reader = getPrivileges();
+    Privileges owner = readOwnerPrivileges(reader.getCatalog(), view);
+    // For such a reader, recordViewRead has found the view in the latest state too.
+    return reader.isRestricted() && transactionSnapshot != null
+        ? owner.limitTo(readOwnerPrivileges(reader.getLatest().getCatalog(), view))
+        : owner;
+  }
+
+  private static Privileges readOwnerPrivileges(CatalogReader catalog, ViewDefinition view) {
+    String ownerName = Ownership.getOwnerName(catalog, RelationId.ofView(view.viewId()));
+    return new Privileges(catalog, UserDirectory.getRole(catalog, ownerName));
+  }
+
+  @Override
+  public NameResolver getNameResolver() {
+    NameResolver current = nameResolver;
+    if (current == null) {
+      current =
+          new SearchPath(
+              getPrivileges(),
+              searchPath,
+              name -> isSnapshotPinned() && getSnapshot().findTable(name).isPresent());
+      nameResolver = current;
+    }
+    return current;
+  }
+
+  @Override
+  public Optional<RelationName> findName(TableReference reference) {
+    return reference.schemaName() instanceof String schemaName
+            && SchemaDirectory.SYSTEM_NAMES.contains(schemaName)
+        ? Optional.empty()
+        : getNameResolver().findName(reference);
   }
 
   @Override
@@ -275,9 +331,8 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     reads = transaction.adoptReads(reads);
     if (transaction.findSnapshot().orElse(null) instanceof CatalogSnapshot first) {
       transactionSnapshot = first;
-      if (user.isRestricted()) {
-        snapshotUser = service.getUsers().readAccount(first::getProperties, user.getIdentity());
-      }
+      privileges = null;
+      nameResolver = null;
     }
   }
 
@@ -341,9 +396,6 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     write.ifPresent(pending -> PendingChanges.checkSameDefinition(pending.table(), stored));
     stored.ifPresent(
         table -> {
-          if (user.canReadTable(table.tableId()) && !snapshotUser.canReadTable(table.tableId())) {
-            throw createLaterGrantError(tableName);
-          }
           changes.checkNotRenamed(table);
           reads.addTable(table);
         });

@@ -53,12 +53,13 @@ final class SystemTables {
         _ -> StatementParser.listReservedWords().stream().map(word -> createRow(word)));
     defineClusterTables(objectStore, sessions, ingest);
     defineQueryTable("recent_queries", sessions, RECENT_QUERY_COUNT);
-    catalogTables.defineGrantTables();
+    PrivilegeTables.defineGrantTables(schema);
     schema.defineTable(
         "cursors",
         "name text",
         Dependency.NONE,
         environment -> environment.listCursorNames().stream().map(name -> createRow(name)));
+    PrivilegeTables.defineRoleTables(schema);
   }
 
   private void defineContentTables() {
@@ -139,6 +140,7 @@ final class SystemTables {
         Dependency.DEFINITIONS,
         environment ->
             environment.listAccounts().stream()
+                .filter(UserAccount::canLogIn)
                 .map(
                     user ->
                         createRow(
@@ -295,7 +297,10 @@ final class SystemTables {
   /** Keeps the rows about tables that the user may read. Names are reused, and ids are not. */
   private static <T> Stream<T> filterByTable(
       StatementEnvironment environment, List<T> rows, ToLongFunction<T> tableId) {
-    UserAccount reader = environment.getUser();
+    if (!environment.getUser().isRestricted()) {
+      return rows.stream();
+    }
+    Privileges reader = environment.getPrivileges();
     return rows.stream().filter(row -> reader.canReadTable(tableId.applyAsLong(row)));
   }
 

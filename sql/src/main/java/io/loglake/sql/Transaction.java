@@ -10,6 +10,7 @@ import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.ObjectVector;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.NameResolver;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +96,7 @@ final class Transaction {
       Runnable cancellationCheck,
       Supplier<RunningQuery> commitQueryFactory) {
     this.commitQueryFactory = commitQueryFactory;
-    changes = new TransactionChanges(service, this::addEntryBytes);
+    changes = new TransactionChanges(service, user, this::addEntryBytes);
     this.service = service;
     caller = new DefinitionExecutor.Caller(user, notices::add, cancellationCheck);
     this.parameters = parameters;
@@ -284,50 +286,94 @@ final class Transaction {
     return isCommitted && !isAborted ? "COMMIT" : "ROLLBACK";
   }
 
-  /** Returns the command tag. */
-  String executeDefinition(Command.Definition definition, UserAccount account) {
-    String tag = DefinitionExecutor.getCommandTag(definition);
+  /** {@code parser} returns the statement called {@code tag}, with its names resolved. */
+  void executeDefinition(String tag, Function<NameResolver, Command> parser) {
     checkWritable(tag);
-    if (parameters.isInTransaction()) {
-      DefinitionExecutor.checkPrivilege(definition, account);
-      try (CatalogSnapshot latest = service.getCatalog().openLatestSnapshot()) {
-        addDefinition(latest, definition);
+    Function<DefinitionBatch, Optional<Command.Definition>> binder =
+        batch -> bindDefinition(batch, parser);
+    try (CatalogSnapshot latest = service.getCatalog().openLatestSnapshot()) {
+      if (parameters.isInTransaction()) {
+        addDefinition(latest, tag, binder);
+      } else if (binder.apply(latest.createValidationBatch()).orElse(null)
+          instanceof Command.Definition definition) {
+        service
+            .getDefinitions()
+            .executeDefinition(
+                definition,
+                caller,
+                batch -> {
+                  if (!binder.apply(batch).equals(Optional.of(definition))) {
+                    throw createNameConflictError(tag);
+                  }
+                });
       }
-    } else {
-      service.getDefinitions().executeDefinition(definition, caller);
     }
-    return tag;
   }
 
-  private void addDefinition(CatalogSnapshot latest, Command.Definition definition) {
+  /** Returns nothing for DROP TABLE IF EXISTS in a missing schema. */
+  private Optional<Command.Definition> bindDefinition(
+      DefinitionBatch batch, Function<NameResolver, Command> parser) {
+    Privileges privileges = Privileges.readPrivileges(CatalogReader.of(batch), caller.user());
+    return switch (parser.apply(new SearchPath(privileges, parameters.getSearchPath()))) {
+      case Command.CreateView create ->
+          Optional.of(create.withSettings(parameters.getTimeZone(), parameters.getSearchPath()));
+      case Command.Definition definition -> Optional.of(definition);
+      default -> Optional.empty();
+    };
+  }
+
+  private boolean isApplicable(
+      DefinitionBatch preview, Function<DefinitionBatch, Optional<Command.Definition>> binder) {
+    try {
+      return binder
+          .apply(preview)
+          .filter(
+              definition ->
+                  service.getDefinitions().isApplicable(preview, definition, caller.user()))
+          .isPresent();
+    } catch (LogLakeException _) {
+      return false;
+    }
+  }
+
+  private static LogLakeException createNameConflictError(String tag) {
+    return new LogLakeException(
+        ErrorCode.SERIALIZATION_FAILURE,
+        "%s depends on another session's change after the transaction's snapshot; retry the transaction"
+            .formatted(tag));
+  }
+
+  private void addDefinition(
+      CatalogSnapshot latest,
+      String tag,
+      Function<DefinitionBatch, Optional<Command.Definition>> binder) {
     CatalogSnapshot snapshot = findSnapshot().orElse(latest);
+    if (firstSnapshot != null
+        && !isApplicable(previewDefinitions(snapshot), binder)
+        && isApplicable(previewDefinitions(latest), binder)) {
+      throw createNameConflictError(tag);
+    }
+    binder
+        .apply(previewDefinitions(snapshot))
+        .ifPresentOrElse(
+            definition -> addDefinition(snapshot, definition), reads::recordRelationListing);
+  }
+
+  private void addDefinition(CatalogSnapshot snapshot, Command.Definition definition) {
     if (definition instanceof Command.AlterTable alter) {
       recordAlteration(snapshot, alter.tableName());
     } else if (definition instanceof Command.DropTable drop) {
       recordAlteration(snapshot, drop.name());
     }
-    if (firstSnapshot != null
-        && !service.getDefinitions().isApplicable(changes.previewDefinitions(snapshot), definition)
-        && service.getDefinitions().isApplicable(previewDefinitions(latest), definition)) {
-      throw new LogLakeException(
-          ErrorCode.SERIALIZATION_FAILURE,
-          "%s depends on another session's change after the transaction's snapshot; retry the transaction"
-              .formatted(DefinitionExecutor.getCommandTag(definition)));
-    }
     int entryCount = changes.getEntryCount();
-    try {
-      changes.addDefinition(snapshot, definition);
-    } catch (LogLakeException failure) {
-      // Throws if an earlier statement, rather than definition, is invalid in snapshot.
-      previewDefinitions(snapshot);
-      throw failure;
-    }
+    changes.addDefinition(snapshot, definition);
     if (changes.getEntryCount() == entryCount) {
       switch (definition) {
         case Command.CreateTable create -> recordSkippedTarget(snapshot, create.name());
         case Command.AlterTable alter -> recordSkippedTarget(snapshot, alter.tableName());
         case Command.DropTable drop -> recordSkippedTarget(snapshot, drop.name());
         case Command.DropUser drop -> reads.addUser(drop.name());
+        case Command.CreateSchema _, Command.DropSchemas _ -> reads.recordRelationListing();
         default -> {}
       }
     }
@@ -348,6 +394,13 @@ final class Transaction {
           });
       throw failure;
     }
+  }
+
+  /** As {@link #previewDefinitions}, for reading only. Thread-safe without pending DDL. */
+  CatalogReader readDefinitions(CatalogSnapshot snapshot) {
+    return changes.hasDefinitions()
+        ? CatalogReader.of(previewDefinitions(snapshot))
+        : CatalogReader.of(snapshot);
   }
 
   private void recordAlteration(CatalogSnapshot snapshot, String tableName) {

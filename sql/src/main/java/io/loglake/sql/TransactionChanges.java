@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Validates, accounts for and commits the {@link PendingChanges} of a session's transactions. */
 final class TransactionChanges {
   private final SqlService service;
+  private final UserIdentity identity;
   private final LongConsumer definitionMemory;
   private final PendingChanges pending = new PendingChanges();
   private final SequencedSet<Command.Definition> skippedDrops = new LinkedHashSet<>();
@@ -37,7 +38,8 @@ final class TransactionChanges {
   private volatile @Nullable WriteMemory writeMemory;
 
   /** {@code definitionMemory} reserves bytes, or releases negative ones. */
-  TransactionChanges(SqlService service, LongConsumer definitionMemory) {
+  TransactionChanges(SqlService service, UserIdentity identity, LongConsumer definitionMemory) {
+    this.identity = identity;
     this.service = service;
     this.definitionMemory = definitionMemory;
   }
@@ -112,7 +114,7 @@ final class TransactionChanges {
     Transaction.checkEntryCount(pending.getDefinitions(), "DDL statements");
     service
         .getDefinitions()
-        .validateDefinition(snapshot, pending.getDefinitions(), command)
+        .validateDefinition(snapshot, pending.getDefinitions(), command, identity)
         .ifPresentOrElse(
             definition -> {
               definitionMemory.accept(estimateBytes(definition));
@@ -237,7 +239,7 @@ final class TransactionChanges {
     for (PendingChanges.Entry entry : entries) {
       switch (entry) {
         case PendingChanges.PendingWrite(TableWrite write, _) -> writes.add(write);
-        case PendingDefinition(Command.CreateTable _, _, _, _) -> {}
+        case PendingDefinition(Command.CreateTable _, _, _, _, _) -> {}
         case PendingDefinition _ -> throw createReadAfterDdlError();
       }
     }

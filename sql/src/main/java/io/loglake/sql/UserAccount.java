@@ -1,6 +1,7 @@
 package io.loglake.sql;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.MapMaker;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
@@ -8,20 +9,23 @@ import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A user, stored as JSON in the catalog property {@code user/<name>}.
+ * A user or a role, stored as JSON in the catalog property {@code user/<name>}.
  *
- * @param scramVerifier PostgreSQL's form, {@code SCRAM-SHA-256$iterations:salt$storedKey:serverKey}
+ * @param scramVerifier PostgreSQL's form, {@code
+ *     SCRAM-SHA-256$iterations:salt$storedKey:serverKey}; empty for a role
  * @param maxConcurrentQueries the limit on each query node, or 0 for none
  * @param timeLimitMillis the ceiling of {@code statement_timeout}, or 0 for none
  * @param memoryLimitBytes the heap of one query on one node, or 0 for {@code query.max_memory}
  * @param userId random and fixed at CREATE USER, or 0 if the stored record has none
  * @param grants what a restricted user may read, or null for a user who reads everything
+ * @param roleNames the roles of which this user or role is a direct member
  */
 public record UserAccount(
     int formatVersion,
@@ -33,7 +37,9 @@ public record UserAccount(
     long memoryLimitBytes,
     long userId,
     @Nullable Grants grants,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<WriteGrant> writeGrants) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<WriteGrant> writeGrants,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<SchemaGrant> schemaGrants,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> roleNames) {
   /**
    * Version 1 had no grants. A node of that version must refuse a user whose grants it would
    * ignore.
@@ -42,8 +48,20 @@ public record UserAccount(
 
   public static final String KEY_PREFIX = "user/";
 
+  /** Keyed by identity: an entry lasts until the catalog replaces its property. */
+  private static final Map<String, UserAccount> DECODED_ACCOUNTS =
+      new MapMaker().weakKeys().makeMap();
+
   public UserAccount {
+    schemaGrants = Objects.requireNonNullElse(schemaGrants, Set.of());
+    roleNames = Objects.requireNonNullElse(roleNames, Set.of());
     writeGrants = Objects.requireNonNullElse(writeGrants, Set.of());
+  }
+
+  /** Returns an account without a password, limits or grants. */
+  static UserAccount createEmpty(String name, long userId, boolean isAdmin) {
+    return new UserAccount(
+        FORMAT_VERSION, name, "", isAdmin, 0, 0, 0, userId, null, Set.of(), Set.of(), Set.of());
   }
 
   /** Returns the user from the catalog's local replica. */
@@ -62,7 +80,9 @@ public record UserAccount(
 
   /** Parses a property value and rejects an unknown format version. */
   public static UserAccount decode(String json) {
-    UserAccount account = Json.decode(json.getBytes(StandardCharsets.UTF_8), UserAccount.class);
+    UserAccount account =
+        DECODED_ACCOUNTS.computeIfAbsent(
+            json, _ -> Json.decode(json.getBytes(StandardCharsets.UTF_8), UserAccount.class));
     if (account.formatVersion < 1 || account.formatVersion > FORMAT_VERSION) {
       throw new LogLakeException(
           ErrorCode.DATA_CORRUPTED,
@@ -79,12 +99,8 @@ public record UserAccount(
     return !isAdmin && grants != null;
   }
 
-  public boolean canReadTable(long tableId) {
-    return isAdmin || grants == null || grants.tableIds().contains(tableId);
-  }
-
-  public boolean canReadView(long viewId) {
-    return isAdmin || grants == null || grants.viewIds().contains(viewId);
+  boolean canLogIn() {
+    return isAdmin || !scramVerifier.isEmpty();
   }
 
   String getRoleName() {
@@ -92,14 +108,26 @@ public record UserAccount(
   }
 
   UserAccount withGrants(Grants newGrants) {
-    return withGrants(newGrants, writeGrants);
+    return withPrivileges(newGrants, writeGrants, schemaGrants, roleNames);
   }
 
   UserAccount withWriteGrants(Set<WriteGrant> newGrants) {
-    return withGrants(grants, newGrants);
+    return withPrivileges(grants, newGrants, schemaGrants, roleNames);
   }
 
-  private UserAccount withGrants(@Nullable Grants newGrants, Set<WriteGrant> newWriteGrants) {
+  UserAccount withSchemaGrants(Set<SchemaGrant> newGrants) {
+    return withPrivileges(grants, writeGrants, newGrants, roleNames);
+  }
+
+  UserAccount withRoleNames(Set<String> newNames) {
+    return withPrivileges(grants, writeGrants, schemaGrants, newNames);
+  }
+
+  private UserAccount withPrivileges(
+      @Nullable Grants newGrants,
+      Set<WriteGrant> newWriteGrants,
+      Set<SchemaGrant> newSchemaGrants,
+      Set<String> newRoleNames) {
     return new UserAccount(
         FORMAT_VERSION,
         name,
@@ -110,7 +138,9 @@ public record UserAccount(
         memoryLimitBytes,
         userId,
         newGrants,
-        newWriteGrants);
+        newWriteGrants,
+        newSchemaGrants,
+        newRoleNames);
   }
 
   Duration limitTimeout(Duration timeout) {

@@ -1,11 +1,9 @@
 package io.loglake.sql;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Sets;
 import io.loglake.catalog.Catalog;
-import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.DefinitionKind;
 import io.loglake.catalog.PropertyLimit;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -18,17 +16,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The users in the catalog, and the built-in administrator, whose password is a setting. */
+/**
+ * The users and roles in the catalog, and the built-in administrator, whose password is a setting.
+ */
 final class UserDirectory {
   static final String ADMIN_NAME = "admin";
-  private static final UserAccount ADMIN =
-      new UserAccount(UserAccount.FORMAT_VERSION, ADMIN_NAME, "", true, 0, 0, 0, 0, null, Set.of());
+  private static final UserAccount ADMIN = UserAccount.createEmpty(ADMIN_NAME, 0, true);
   private static final PropertyLimit LIMIT =
       new PropertyLimit(UserAccount.KEY_PREFIX, "users and grants", 32 << 20);
   private static final int MAX_PASSWORD_LENGTH = 1024;
@@ -36,12 +34,6 @@ final class UserDirectory {
   private static final Pattern MD5_HASH = Pattern.compile("md5[0-9a-f]{32}");
 
   private final Catalog catalog;
-
-  /** Keyed by identity: an entry lasts until the catalog replaces its property. */
-  private final LoadingCache<Catalog.Property, UserAccount> decodedAccounts =
-      CacheBuilder.newBuilder()
-          .weakKeys()
-          .build(CacheLoader.from(property -> UserAccount.decode(property.value())));
 
   UserDirectory(Catalog catalog) {
     this.catalog = catalog;
@@ -57,27 +49,22 @@ final class UserDirectory {
 
   /** Reads the local replica, which the caller must have synchronized. */
   UserAccount getLocalAccount(UserIdentity user) {
-    return readAccount(catalog::getProperties, user);
-  }
-
-  /** {@code propertyReader} returns the properties that have a key prefix. */
-  UserAccount readAccount(
-      Function<String, Map<String, Catalog.Property>> propertyReader, UserIdentity user) {
-    String key = UserAccount.KEY_PREFIX + user.name();
-    return resolveAccount(
-        user,
-        _ ->
-            Optional.ofNullable(propertyReader.apply(key).get(key))
-                .map(decodedAccounts::getUnchecked));
+    return resolveAccount(user, name -> UserAccount.findUser(catalog, name));
   }
 
   UserAccount getLatestAccount(UserIdentity user) {
     return resolveAccount(user, name -> UserAccount.findLatestUser(catalog, name));
   }
 
-  /** {@code batch} commits only if the returned account is still unchanged. */
-  static UserAccount getAccount(DefinitionBatch batch, UserIdentity user) {
-    return resolveAccount(user, name -> findStoredAccount(batch, name));
+  static UserAccount getAccount(CatalogReader catalog, UserIdentity user) {
+    return resolveAccount(user, name -> findStoredAccount(catalog, name));
+  }
+
+  /** Returns a user or role, or throws {@code UNDEFINED_OBJECT}. */
+  static UserAccount getRole(CatalogReader catalog, String name) {
+    return name.equals(ADMIN_NAME)
+        ? ADMIN
+        : findStoredAccount(catalog, name).orElseThrow(() -> createUndefinedUserError(name));
   }
 
   private static UserAccount resolveAccount(
@@ -94,24 +81,28 @@ final class UserDirectory {
                         "the session's user \"" + user.name() + "\" does not exist any more"));
   }
 
-  List<UserAccount> listAccounts(CatalogSnapshot snapshot) {
+  static List<UserAccount> listAccounts(CatalogReader catalog) {
     return Stream.concat(
             Stream.of(ADMIN),
-            snapshot.getProperties(UserAccount.KEY_PREFIX).values().stream()
-                .map(property -> UserAccount.decode(property.value())))
+            catalog.findProperties(UserAccount.KEY_PREFIX).values().stream()
+                .map(UserAccount::decode))
         .toList();
   }
 
-  static void validateCommand(Command.DefineUser command, boolean userExists) {
-    checkNotBuiltIn(command.name());
-    if (command.name().length() > UserIdentity.MAX_NAME_LENGTH
-        || command.name().chars().anyMatch(Character::isISOControl)) {
+  private static void validateName(String name) {
+    checkNotBuiltIn(name);
+    if (name.length() > UserIdentity.MAX_NAME_LENGTH
+        || name.chars().anyMatch(Character::isISOControl)) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE,
           "a user name has at most "
               + UserIdentity.MAX_NAME_LENGTH
               + " characters and no control character");
     }
+  }
+
+  static void validateCommand(Command.DefineUser command, boolean userExists) {
+    validateName(command.name());
     if (command.isNew() && command.password() == null) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE, "CREATE USER requires PASSWORD");
@@ -130,8 +121,7 @@ final class UserDirectory {
           "Specify the password itself, or its SCRAM-SHA-256 verifier.");
     }
     if (command.isNew() && userExists) {
-      throw new LogLakeException(
-          ErrorCode.DUPLICATE_OBJECT, "user \"" + command.name() + "\" already exists");
+      throw createDuplicateError(command.name());
     }
     if (!command.isNew() && !userExists) {
       throw createUndefinedUserError(command.name());
@@ -153,20 +143,13 @@ final class UserDirectory {
         current -> {
           validateCommand(command, current != null);
           String verifier = command.password() == null ? null : createVerifier(command.password());
-          UserAccount base =
-              current == null
-                  ? new UserAccount(
-                      UserAccount.FORMAT_VERSION,
-                      command.name(),
-                      "",
-                      false,
-                      0,
-                      0,
-                      0,
-                      new SecureRandom().nextLong(1, Long.MAX_VALUE),
-                      null,
-                      Set.of())
-                  : current;
+          if (current != null && !current.canLogIn()) {
+            throw new LogLakeException(
+                ErrorCode.FEATURE_NOT_SUPPORTED,
+                "role \"%s\" cannot log in, so it has no password, limit or ROLE attribute"
+                    .formatted(command.name()));
+          }
+          UserAccount base = current == null ? createAccount(command.name()) : current;
           return new UserAccount(
               UserAccount.FORMAT_VERSION,
               command.name(),
@@ -180,40 +163,64 @@ final class UserDirectory {
               Objects.requireNonNullElse(command.isRestricted(), base.grants() != null)
                   ? Objects.requireNonNullElse(base.grants(), Grants.NONE)
                   : null,
-              base.writeGrants());
+              base.writeGrants(),
+              base.schemaGrants(),
+              base.roleNames());
         });
   }
 
-  static void changeGrants(
-      DefinitionBatch batch,
-      Command.ChangeGrants command,
-      ViewSchema schema,
-      Consumer<String> noticeConsumer) {
-    for (String name : command.userNames()) {
-      if (name.equals(ADMIN_NAME)) {
-        // The built-in user is not stored; this only yields the notice or the error.
-        Grants.applyCommand(ADMIN, command, schema, noticeConsumer);
-      } else {
-        UserAccount account =
-            findStoredAccount(batch, name).orElseThrow(() -> createUndefinedUserError(name));
-        updateAccount(
-            batch,
-            name,
-            command.isGrant(),
-            _ -> Grants.applyCommand(account, command, schema, noticeConsumer));
-      }
+  static void createRole(DefinitionBatch batch, String name) {
+    validateName(name);
+    if (name.equals("public") || name.equals("none") || name.startsWith("pg_")) {
+      throw new LogLakeException(
+          ErrorCode.RESERVED_NAME, "role name \"%s\" is reserved".formatted(name));
+    }
+    if (findStoredAccount(batch, name).isPresent()) {
+      throw createDuplicateError(name);
+    }
+    putAccount(batch, createAccount(name).withGrants(Grants.NONE), true);
+  }
+
+  /** The built-in administrator has every privilege and is not stored. */
+  static void putAccount(DefinitionBatch batch, UserAccount account, boolean checksLimit) {
+    if (!account.name().equals(ADMIN_NAME)) {
+      updateAccount(batch, account.name(), checksLimit, _ -> account);
     }
   }
 
-  void dropUser(DefinitionBatch batch, Command.DropUser command) {
-    updateAccount(
-        batch,
-        command.name(),
-        false,
-        current -> {
-          validateCommand(command, current != null);
-          return null;
-        });
+  /** Returns false if IF EXISTS skips {@code command}. */
+  static boolean dropUser(DefinitionBatch batch, Command.DropUser command) {
+    String name = command.name();
+    UserAccount account = findStoredAccount(batch, name).orElse(null);
+    validateCommand(command, account != null);
+    if (account == null) {
+      batch.recordSkippedDrop(DefinitionKind.USER, name);
+      return false;
+    }
+    // Only the views of an administrator gain no privilege from the new owner.
+    if (account.isAdmin()) {
+      Ownership.reassignObjects(batch, name, ADMIN_NAME);
+    }
+    if (Ownership.ownsObjects(batch, name)) {
+      throw createDependencyError(
+          name, "owns a schema, table or view", "Drop them, or use REASSIGN OWNED.");
+    }
+    if (!account.canLogIn() && GrantExecutor.hasGrants(batch, account)) {
+      throw createDependencyError(
+          name, "has privileges", "Revoke those that system.privileges lists.");
+    }
+    for (UserAccount member : listAccounts(CatalogReader.of(batch))) {
+      if (member.roleNames().contains(name)) {
+        putAccount(
+            batch, member.withRoleNames(Sets.difference(member.roleNames(), Set.of(name))), false);
+      }
+    }
+    updateAccount(batch, name, false, _ -> null);
+    return true;
+  }
+
+  private static UserAccount createAccount(String name) {
+    return UserAccount.createEmpty(name, new SecureRandom().nextLong(1, Long.MAX_VALUE), false);
   }
 
   /** Derives the verifier once, because a transaction validates its statements repeatedly. */
@@ -245,7 +252,11 @@ final class UserDirectory {
   }
 
   static Optional<UserAccount> findStoredAccount(DefinitionBatch batch, String name) {
-    return batch.findProperty(UserAccount.KEY_PREFIX + name).map(UserAccount::decode);
+    return findStoredAccount(CatalogReader.of(batch), name);
+  }
+
+  static Optional<UserAccount> findStoredAccount(CatalogReader catalog, String name) {
+    return catalog.findProperty(UserAccount.KEY_PREFIX + name).map(UserAccount::decode);
   }
 
   /** {@code checksLimit} must be false for a change that may take a privilege away. */
@@ -264,6 +275,20 @@ final class UserDirectory {
   }
 
   private static LogLakeException createUndefinedUserError(String name) {
-    return new LogLakeException(ErrorCode.UNDEFINED_OBJECT, "user \"" + name + "\" does not exist");
+    return new LogLakeException(
+        ErrorCode.UNDEFINED_OBJECT, "role or user \"" + name + "\" does not exist");
+  }
+
+  private static LogLakeException createDuplicateError(String name) {
+    return new LogLakeException(
+        ErrorCode.DUPLICATE_OBJECT, "role or user \"" + name + "\" already exists");
+  }
+
+  private static SqlException createDependencyError(String name, String reason, String hint) {
+    return new SqlException(
+        ErrorCode.DEPENDENT_OBJECTS_EXIST,
+        "role \"%s\" cannot be dropped, because it %s".formatted(name, reason),
+        0,
+        hint);
   }
 }

@@ -2,7 +2,6 @@ package io.loglake.sql;
 
 import com.google.common.collect.MapMaker;
 import io.loglake.catalog.Catalog;
-import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.PropertyLimit;
 import io.loglake.core.ErrorCode;
@@ -28,14 +27,12 @@ final class ViewDirectory {
 
   private ViewDirectory() {}
 
-  static Optional<ViewDefinition> findView(CatalogSnapshot snapshot, String name) {
-    String key = KEY_PREFIX + name;
-    return Optional.ofNullable(snapshot.getProperties(key).get(key))
-        .map(property -> decodeView(property.value()));
+  static Optional<ViewDefinition> findView(CatalogReader catalog, String name) {
+    return catalog.findProperty(KEY_PREFIX + name).map(ViewDirectory::decodeView);
   }
 
   static Optional<ViewDefinition> findView(DefinitionBatch batch, String name) {
-    return batch.findProperty(KEY_PREFIX + name).map(ViewDirectory::decodeView);
+    return findView(CatalogReader.of(batch), name);
   }
 
   /** {@code propertyReader} returns the properties that have a key prefix. */
@@ -76,7 +73,7 @@ final class ViewDirectory {
     ViewDefinition view =
         DECODED_VIEWS.computeIfAbsent(
             json, _ -> Json.decode(json.getBytes(StandardCharsets.UTF_8), ViewDefinition.class));
-    if (view.formatVersion() != ViewDefinition.FORMAT_VERSION) {
+    if (view.formatVersion() < 1 || view.formatVersion() > ViewDefinition.FORMAT_VERSION) {
       throw new LogLakeException(
           ErrorCode.DATA_CORRUPTED,
           "Unsupported view record: formatVersion=" + view.formatVersion());

@@ -5,7 +5,9 @@ import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.DefinitionKind;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.sql.binder.RelationId;
 import io.loglake.sql.binder.ViewAnalyzer;
 import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.parser.Command;
@@ -15,8 +17,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Applies the rules for views to the tables and views of one {@link DefinitionBatch}. */
 final class ViewSchema {
@@ -60,16 +62,17 @@ final class ViewSchema {
     }
   }
 
-  void renameView(ViewDefinition view, String newName) {
-    checkName(newName);
+  void renameView(ViewDefinition view, RelationName relationName) {
+    checkName(relationName.name());
+    String newName = relationName.toCatalogName();
     checkNoView(newName);
     checkNoTable(newName, ErrorCode.DUPLICATE_TABLE, "a table named \"%s\" already exists");
     ViewDirectory.deleteView(batch, view);
     ViewDirectory.putView(batch, view.withName(newName));
   }
 
-  void defineView(Command.CreateView command) {
-    checkName(command.name());
+  void defineView(Command.CreateView command, Privileges creator) {
+    checkName(command.relationName().name());
     checkNoTable(
         command.name(),
         command.replaces() ? ErrorCode.WRONG_OBJECT_TYPE : ErrorCode.DUPLICATE_TABLE,
@@ -88,6 +91,8 @@ final class ViewSchema {
       view =
           new ViewAnalyzer(
                   environment,
+                  new SearchPath(creator, command.searchPath()),
+                  creator,
                   Maps.uniqueIndex(batch.listTables(), TableDefinition::name),
                   Maps.uniqueIndex(ViewDirectory.listViews(batch), ViewDefinition::name))
               .analyzeView(
@@ -97,6 +102,8 @@ final class ViewSchema {
     ViewDirectory.putView(batch, view);
     if (current != null) {
       checkReplacement(current, view);
+    } else {
+      Ownership.setOwner(batch, RelationId.ofView(view.viewId()), creator.getUserName());
     }
   }
 
@@ -136,24 +143,11 @@ final class ViewSchema {
     dependents.forEach(view -> ViewDirectory.deleteView(batch, view));
   }
 
-  /** Returns the ids of the named tables and views, or of all if {@code names} is null. */
-  Grants resolveGrants(@Nullable List<String> names) {
-    Grants grants = new Grants(new TreeSet<>(), new TreeSet<>());
-    if (names == null) {
-      batch.listTables().forEach(table -> grants.tableIds().add(table.tableId()));
-      ViewDirectory.listViews(batch).forEach(view -> grants.viewIds().add(view.viewId()));
-      return grants;
-    }
-    for (String name : names) {
-      if (batch.findTable(name).orElse(null) instanceof TableDefinition table) {
-        grants.tableIds().add(table.tableId());
-      } else if (findView(name).orElse(null) instanceof ViewDefinition view) {
-        grants.viewIds().add(view.viewId());
-      } else {
-        throw createUndefinedError(name);
-      }
-    }
-    return grants;
+  static Set<RelationId> listRelationIds(DefinitionBatch batch) {
+    return Stream.concat(
+            batch.listTables().stream().map(table -> RelationId.ofTable(table.tableId())),
+            ViewDirectory.listViews(batch).stream().map(view -> RelationId.ofView(view.viewId())))
+        .collect(Collectors.toSet());
   }
 
   private void collectDependents(

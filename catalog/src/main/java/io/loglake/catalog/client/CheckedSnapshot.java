@@ -46,6 +46,11 @@ final class CheckedSnapshot implements CatalogSnapshot {
   }
 
   @Override
+  public Optional<Catalog.Property> findProperty(String key) {
+    return getCheckedSnapshot().findProperty(key);
+  }
+
+  @Override
   public DefinitionBatch createValidationBatch() {
     return getCheckedSnapshot().createValidationBatch();
   }

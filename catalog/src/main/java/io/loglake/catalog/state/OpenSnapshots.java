@@ -74,6 +74,11 @@ public final class OpenSnapshots {
     }
 
     @Override
+    public Optional<Catalog.Property> findProperty(String key) {
+      return Optional.ofNullable(view.properties().get(key));
+    }
+
+    @Override
     public long getSnapshotId() {
       return snapshot.snapshotId();
     }

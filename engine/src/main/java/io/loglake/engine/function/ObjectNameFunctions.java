@@ -25,6 +25,9 @@ public final class ObjectNameFunctions {
       Pattern.compile(
           "(SELECT|INSERT|UPDATE|DELETE|TRUNCATE|REFERENCES|TRIGGER)( WITH GRANT OPTION)?");
 
+  private static final Pattern SCHEMA_PRIVILEGE =
+      Pattern.compile("(USAGE|CREATE)( WITH GRANT OPTION)?");
+
   private ObjectNameFunctions() {}
 
   static void register(ScalarRegistry registry) {
@@ -40,15 +43,15 @@ public final class ObjectNameFunctions {
         });
     registry.addRows(
         "qualify_relation_name(text) text", row -> qualifyRelationName(row.getText(0)));
-    registry.addRows("parse_table_privileges(text) text[]", row -> parsePrivileges(row.getText(0)));
     registry.addRows(
-        "format_grant_keys(text[], text) text[]",
-        row -> {
-          BatchTooLargeException.checkSize((long) row.getList(0).size() * row.getText(1).length());
-          return row.getList(0).stream()
-              .map(privilege -> privilege + " " + row.getText(1))
-              .toList();
-        });
+        "parse_table_privileges(text) text[]",
+        row -> parsePrivileges(row.getText(0), TABLE_PRIVILEGE));
+    registry.addRows(
+        "parse_schema_privileges(text) text[]",
+        row -> parsePrivileges(row.getText(0), SCHEMA_PRIVILEGE));
+    registry.addRows(
+        "format_grant_keys(text[], text[], text) text[]",
+        row -> formatGrantKeys(row.getList(0), row.getList(1), row.getText(2)));
     registry.addRows(
         "format_oid(bigint, bigint[], text[]) text",
         row -> formatOid(row.getLong(0), row.getList(1), row.getList(2)));
@@ -62,6 +65,11 @@ public final class ObjectNameFunctions {
               .map(oid -> oid == null ? null : formatOid((Long) oid, oids, names))
               .toList();
         });
+    addCheck(
+        registry,
+        "check_schema_exists",
+        ErrorCode.UNDEFINED_SCHEMA,
+        "schema \"%s\" does not exist");
     addCheck(registry, "check_object_exists", ErrorCode.UNDEFINED_OBJECT, "%s does not exist");
     addCheck(
         registry,
@@ -75,6 +83,16 @@ public final class ObjectNameFunctions {
         "check_grants_visible",
         ErrorCode.INSUFFICIENT_PRIVILEGE,
         "permission denied for the grants of role \"%s\"");
+  }
+
+  /** Returns "privilege object grantee" for each pair of a privilege and a grantee. */
+  private static List<String> formatGrantKeys(List<?> privileges, List<?> grantees, String object) {
+    BatchTooLargeException.checkSize(
+        (2 * PART_OVERHEAD_BYTES + object.length()) * privileges.size() * grantees.size());
+    return privileges.stream()
+        .flatMap(
+            privilege -> grantees.stream().map(grantee -> privilege + " " + object + " " + grantee))
+        .toList();
   }
 
   /** Returns the element of {@code names} for {@code oid}; without one, the number, or - for 0. */
@@ -96,12 +114,17 @@ public final class ObjectNameFunctions {
         });
   }
 
-  /** Returns {@code schema.name} without quotes, or an empty string if {@code text} is no name. */
-  public static String qualifyRelationName(String text) {
+  /** Returns the schema, if {@code text} has one, and the name; or no parts for an invalid name. */
+  public static List<String> splitRelationName(String text) {
     List<String> parts = splitName(text, RELATION_NAME_PART, true);
     boolean hasDatabase = parts.size() == 3 && parts.getFirst().equals("loglake");
-    return (parts.size() == 1 ? "public." : "")
-        + String.join(".", hasDatabase ? parts.subList(1, 3) : parts);
+    return hasDatabase ? parts.subList(1, 3) : parts.size() > 2 ? List.of() : parts;
+  }
+
+  /** Returns {@code schema.name} or {@code .name} without quotes, or "" for an invalid name. */
+  private static String qualifyRelationName(String text) {
+    List<String> parts = splitRelationName(text);
+    return (parts.size() == 1 ? "." : "") + String.join(".", parts);
   }
 
   /**
@@ -124,13 +147,13 @@ public final class ObjectNameFunctions {
     return List.of();
   }
 
-  private static List<String> parsePrivileges(String text) {
+  private static List<String> parsePrivileges(String text, Pattern privilegePattern) {
     return Splitter.on(',')
         .trimResults()
         .splitToStream(Ascii.toUpperCase(text))
         .map(
             privilege -> {
-              if (!TABLE_PRIVILEGE.matcher(privilege).matches()) {
+              if (!privilegePattern.matcher(privilege).matches()) {
                 throw Kernels.createArgumentError("unrecognized privilege type: \"%s\"", privilege);
               }
               return privilege;

@@ -87,10 +87,14 @@ public final class ReferencePostgres {
   }
 
   public Connection connect() throws SQLException {
+    return connectUser("postgres", password);
+  }
+
+  Connection connectUser(String userName, String userPassword) throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:%d/postgres".formatted(ports.getBasePort()),
-        "postgres",
-        password);
+        userName,
+        userPassword);
   }
 
   private void runProgram(String name, String... arguments) {

@@ -89,8 +89,9 @@ final class SessionStatementTest {
 
   @Test
   void refusesUnsupportedStartupParameter() {
-    assertThatThrownBy(() -> SqlConnections.connect(cluster.getSqlUrl() + "?currentSchema=other"))
-        .hasMessageContaining("search_path");
+    assertThatThrownBy(
+            () -> SqlConnections.connect(cluster.getSqlUrl() + "?options=-c%20bytea_output=escape"))
+        .hasMessageContaining("bytea_output");
   }
 
   @ParameterizedTest

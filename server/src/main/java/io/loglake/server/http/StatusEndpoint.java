@@ -14,6 +14,7 @@ import io.loglake.core.Json;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
@@ -24,9 +25,12 @@ import io.loglake.ingest.IngestAdmin.PartitionStatus;
 import io.loglake.ingest.KafkaRegistry;
 import io.loglake.ingest.SourceTopics;
 import io.loglake.kafka.QuorumZones;
+import io.loglake.sql.Privileges;
 import io.loglake.sql.RejectionReasons;
 import io.loglake.sql.SqlService;
-import io.loglake.sql.UserAccount;
+import io.loglake.sql.binder.RelationId;
+import io.loglake.sql.binder.ViewDefinition.ViewColumn;
+import io.loglake.sql.parser.TableReference;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -36,6 +40,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +63,7 @@ public final class StatusEndpoint {
       this(status, Suppliers.memoize(() -> Json.encode(status)));
     }
 
-    byte[] encodeForUser(UserAccount user) {
+    byte[] encodeForUser(Privileges user) {
       return user.isRestricted()
           ? Json.encode(
               new ClusterStatus(
@@ -109,53 +114,67 @@ public final class StatusEndpoint {
     Supplier<CachedStatus> status =
         Suppliers.memoizeWithExpiration(
             () -> new CachedStatus(describeCluster()), Duration.ofSeconds(2));
-    // Authentication synchronizes the local replica, so the account has every acknowledged REVOKE.
-    Function<HttpExchange, UserAccount> accounts =
-        exchange -> sql.getLocalAccount(authenticator.authenticateUser(exchange).user());
+    // Authentication synchronizes the local replica, so the privileges reflect every acknowledged
+    // REVOKE.
+    Function<HttpExchange, Privileges> privilegeReader =
+        exchange -> sql.getLocalPrivileges(authenticator.authenticateUser(exchange).user());
     listener.addHandler(
         "/v1/status",
         exchange -> {
-          UserAccount user = accounts.apply(exchange);
+          Privileges user = privilegeReader.apply(exchange);
           HttpResponses.sendBytes(
               exchange, 200, HttpResponses.JSON_TYPE, status.get().encodeForUser(user));
         });
     listener.addCpuBoundHandler(
         "/v1/tables",
         exchange ->
-            HttpResponses.streamJson(exchange, describeRelations(accounts.apply(exchange))));
+            HttpResponses.streamJson(exchange, describeRelations(privilegeReader.apply(exchange))));
   }
 
   /** Returns a lazy view of the catalog's definitions, which all requests share. */
-  private Object describeRelations(UserAccount user) {
+  private Object describeRelations(Privileges user) {
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
       List<TableDefinition> tables =
           snapshot.getTables().stream()
               .map(TableSnapshot::getDefinition)
-              .filter(table -> user.canReadTable(table.tableId()))
+              .filter(user::canListTable)
               .sorted(Comparator.comparing(TableDefinition::name))
               .toList();
       return Map.of(
           "tables",
           Lists.transform(
-              tables, table -> Map.of("name", table.name(), "columns", describeColumns(table))),
+              tables,
+              table ->
+                  describeRelation(
+                      user,
+                      RelationId.ofTable(table.tableId()),
+                      table.name(),
+                      ViewColumn.listColumns(table))),
           "views",
           Lists.transform(
-              sql.listViews().stream().filter(view -> user.canReadView(view.viewId())).toList(),
+              sql.listViews().stream().filter(user::canListView).toList(),
               view ->
-                  Map.of(
-                      "name",
-                      view.name(),
-                      "columns",
-                      Lists.transform(
-                          view.columns(),
-                          column -> describeColumn(column.name(), column.type())))));
+                  describeRelation(
+                      user, RelationId.ofView(view.viewId()), view.name(), view.columns())));
     }
   }
 
-  private static List<Map<String, String>> describeColumns(TableDefinition table) {
-    return Lists.transform(
-        table.schema().columns().stream().filter(column -> !column.isHidden()).toList(),
-        column -> describeColumn(column.name(), column.type()));
+  private static Map<String, Object> describeRelation(
+      Privileges user, RelationId relation, String catalogName, List<ViewColumn> columns) {
+    IntPredicate columnFilter = user.createColumnFilter(relation);
+    return Map.of(
+        "name",
+        catalogName,
+        "sql_name",
+        TableReference.fromName(user.parseCatalogName(catalogName)).formatSql(),
+        "columns",
+        columns.stream()
+            .filter(
+                column ->
+                    column.fieldId() >= Column.FIRST_USER_FIELD_ID
+                        && columnFilter.test(column.fieldId()))
+            .map(column -> describeColumn(column.name(), column.type()))
+            .toList());
   }
 
   private static Map<String, String> describeColumn(String name, DataType type) {

@@ -2,10 +2,13 @@ package io.loglake.sql.binder;
 
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.plan.Expression.Literal;
+import io.loglake.sql.parser.NameResolver;
+import io.loglake.sql.parser.TableReference;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.QueryPlan;
 import java.time.ZoneId;
@@ -23,9 +26,15 @@ public interface BindEnvironment {
   Optional<ViewDefinition> findView(long viewId);
 
   /** Applies the user's current grants, also to a statement that reads an earlier snapshot. */
-  boolean canReadTable(long tableId);
+  SelectPrivileges getPrivileges();
 
-  boolean canReadView(long viewId);
+  /** Returns the privileges with which {@code view} reads its tables and views. */
+  SelectPrivileges getOwnerPrivileges(ViewDefinition view);
+
+  NameResolver getNameResolver();
+
+  /** As {@link NameResolver#findName}, but a name in a system schema needs no catalog quorum. */
+  Optional<RelationName> findName(TableReference reference);
 
   /** Records that the statement reads a view of tables that the user may not read. */
   void recordHiddenValueRead();
@@ -34,7 +43,7 @@ public interface BindEnvironment {
   List<String> listRelationNames();
 
   /** Returns the OID of a table or view, also of one that the user may not read. */
-  Optional<Long> findRelationOid(String name);
+  Optional<Long> findRelationOid(TableReference reference);
 
   /** Throws UNDEFINED_TABLE unless the snapshot has the table, which the user need not read. */
   void requireTable(String name);

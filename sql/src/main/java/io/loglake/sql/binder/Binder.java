@@ -96,7 +96,11 @@ public final class Binder {
   }
 
   RelationResolver getResolver() {
-    return viewResolver != null ? viewResolver : new StoredRelations(this, environment);
+    return viewResolver != null
+        ? viewResolver
+        : new RelationResolver(
+            () -> environment.getNameResolver().listSchemaNames(),
+            new StoredRelations(this, environment)::bindRelation);
   }
 
   /** Binds the text of a view, whose table names {@code resolver} resolves. */
@@ -165,7 +169,8 @@ public final class Binder {
    */
   void checkParameterAccess(String functionName) {
     setsParameter |= functionName.equals("set_config");
-    if (setsParameter && functionName.equals("current_setting")) {
+    if (setsParameter
+        && (functionName.equals("current_setting") || functionName.equals("list_search_path"))) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "reading a parameter after set_config in one statement is not supported");

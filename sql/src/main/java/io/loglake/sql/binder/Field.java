@@ -6,18 +6,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * A name that a FROM clause makes visible.
  *
+ * @param schema the schema of a table that has no alias, or null
  * @param table the table's name or alias, or null for a column that USING merged
  * @param useListener runs when the query refers to the field, so that a view can record the columns
- *     that it needs
+ *     that it needs, and a column without a grant can throw
  */
 record Field(
+    @Nullable String schema,
     @Nullable String table,
     String name,
     Expression value,
     Visibility visibility,
     Runnable useListener) {
   Field(@Nullable String table, String name, Expression value, Visibility visibility) {
-    this(table, name, value, visibility, () -> {});
+    this(null, table, name, value, visibility, () -> {});
+  }
+
+  Field withUseListener(Runnable listener) {
+    return new Field(schema, table, name, value, visibility, listener);
+  }
+
+  Field withName(@Nullable String newSchema, String newTable, String newName) {
+    return new Field(newSchema, newTable, newName, value, visibility, useListener);
   }
 
   /** Returns the value for a reference in the query. */

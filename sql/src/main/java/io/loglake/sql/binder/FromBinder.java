@@ -2,10 +2,12 @@ package io.loglake.sql.binder;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.RelationName;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.PlanNode.JoinType;
 import io.loglake.sql.binder.Field.Visibility;
+import io.loglake.sql.parser.TableReference;
 import io.loglake.sql.plan.ColumnAllocator;
 import io.loglake.sql.plan.Decorrelator;
 import io.loglake.sql.plan.Predicates;
@@ -76,6 +78,17 @@ final class FromBinder {
               .toList());
     }
 
+    BoundTable withFields(List<Field> newFields) {
+      return new BoundTable(relation, newFields, bucketKey);
+    }
+
+    BoundTable withName(RelationName name) {
+      return withFields(
+          fields.stream()
+              .map(field -> field.withName(name.schemaName(), name.name(), field.name()))
+              .toList());
+    }
+
     BoundQuery selectAll() {
       List<Field> visibleFields =
           fields.stream().filter(field -> field.visibility() == Visibility.VISIBLE).toList();
@@ -138,12 +151,10 @@ final class FromBinder {
     for (Field field : table.fields()) {
       if (field.visibility() != Visibility.QUALIFIED_ONLY) {
         fields.add(
-            new Field(
+            field.withName(
+                null,
                 alias,
-                field.visibility() == Visibility.VISIBLE ? names.next() : field.name(),
-                field.value(),
-                field.visibility(),
-                field.useListener()));
+                field.visibility() == Visibility.VISIBLE ? names.next() : field.name()));
       }
     }
     // The alias of a function that returns a scalar also stands for that value.
@@ -158,11 +169,8 @@ final class FromBinder {
   private BoundTable bindTableName(SqlIdentifier identifier) {
     List<String> names = identifier.names;
     String name = names.getLast();
-    String schema = names.size() > 1 ? names.get(names.size() - 2) : "";
-    if (names.size() > 3 || names.size() == 3 && !names.getFirst().equals("loglake")) {
-      throw BindErrors.createUnsupportedError(identifier, "a reference to another database");
-    }
-    BoundQuery commonTable = schema.isEmpty() ? scope.findCommonTable(name) : null;
+    TableReference reference = TableReference.fromIdentifiers(names);
+    BoundQuery commonTable = names.size() == 1 ? scope.findCommonTable(name) : null;
     if (commonTable != null && commonTable.names().isEmpty()) {
       throw BindErrors.createUnsupportedError(
           identifier,
@@ -172,21 +180,11 @@ final class FromBinder {
       return BoundTable.create(commonTable.renameColumns(allocator), name);
     }
     BindEnvironment environment = binder.getEnvironment();
-    Optional<BoundTable> table =
-        schema.isEmpty() || schema.equals("public")
-            ? binder.getResolver().bindRelation(name)
-            : Optional.empty();
-    return table
-        .or(
-            () ->
-                (schema.equals("system")
-                        ? environment.findSystemTable(name, allocator)
-                        : Optional.<BoundQuery>empty())
-                    .or(
-                        () ->
-                            BuiltinDefinitions.bindView(
-                                binder, (schema.isEmpty() ? "pg_catalog" : schema) + "." + name))
-                    .map(query -> BoundTable.create(query, name)))
+    return binder
+        .getResolver()
+        .relationBinder()
+        .apply(reference)
+        .or(() -> bindSystemRelation(reference))
         .orElseThrow(
             () ->
                 BindErrors.createError(
@@ -194,6 +192,24 @@ final class FromBinder {
                     identifier,
                     "relation \"" + String.join(".", names) + "\" does not exist",
                     BindErrors.suggestName(name, environment.listRelationNames(), "table")));
+  }
+
+  private Optional<BoundTable> bindSystemRelation(TableReference reference) {
+    Stream<String> schemaNames =
+        reference.schemaName() instanceof String schemaName
+            ? Stream.of(schemaName)
+            : Stream.concat(
+                Stream.of("pg_catalog"), binder.getResolver().searchPath().get().stream());
+    return schemaNames
+        .map(schemaName -> new RelationName(schemaName, reference.name()))
+        .flatMap(
+            name ->
+                (name.schemaName().equals("system")
+                        ? binder.getEnvironment().findSystemTable(name.name(), allocator)
+                        : BuiltinDefinitions.bindView(
+                            binder, name.schemaName() + "." + name.name()))
+                    .map(query -> BoundTable.create(query, null).withName(name)).stream())
+        .findFirst();
   }
 
   /** A comma binds less tightly than JOIN, but Calcite nests both to the left. */
@@ -375,6 +391,7 @@ final class FromBinder {
             field ->
                 names.contains(field.name())
                     ? new Field(
+                        field.schema(),
                         field.table(),
                         field.name(),
                         field.value(),

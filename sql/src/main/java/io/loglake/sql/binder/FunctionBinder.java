@@ -191,6 +191,10 @@ final class FunctionBinder {
                       .map(environment::getParameter)
                       .orElse(null),
                   DataType.VARCHAR);
+          case "list_search_path/0" ->
+              new Literal(
+                  environment.getNameResolver().listSchemaNames(),
+                  DataType.createArray(DataType.VARCHAR));
           case "pg_backend_pid/0" ->
               new Literal((long) environment.getProcessId(), DataType.INTEGER);
           case "current_snapshot_id/0" ->
@@ -460,7 +464,7 @@ final class FunctionBinder {
                 Predicates.createNot(Predicates.createIsNull(offset)),
                 coercion.createCall(
                     "encode_row",
-                    operands.scope().expandStar(star).stream().map(Field::value).toList()))
+                    operands.scope().expandStar(star).stream().map(Field::useValue).toList()))
             : offset);
   }
 

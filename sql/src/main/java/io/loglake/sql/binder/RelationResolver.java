@@ -1,12 +1,16 @@
 package io.loglake.sql.binder;
 
+import io.loglake.sql.parser.TableReference;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * Binds the names of the schema {@code public}, which a statement and a view's text resolve
- * differently.
+ * Binds the names of stored relations, which a statement and a view's text resolve differently.
+ *
+ * @param searchPath returns the schemas of unqualified names
  */
-@FunctionalInterface
-interface RelationResolver {
-  Optional<FromBinder.BoundTable> bindRelation(String name);
-}
+record RelationResolver(
+    Supplier<List<String>> searchPath,
+    Function<TableReference, Optional<FromBinder.BoundTable>> relationBinder) {}

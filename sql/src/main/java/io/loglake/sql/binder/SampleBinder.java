@@ -29,6 +29,8 @@ record SampleBinder(Binder binder, Scope scope) {
           clause,
           "TABLESAMPLE clause can only be applied to tables");
     }
+    // The sample depends on the key, so it needs the privilege on that column.
+    table.fields().stream().filter(field -> field.value().equals(key)).forEach(Field::useValue);
     double percent =
         bindArgument(
             clause.operand(2), "TABLESAMPLE parameter", ErrorCode.INVALID_TABLESAMPLE_ARGUMENT);

@@ -122,7 +122,7 @@ record Scope(
     for (Scope scope = this; scope != null; scope = scope.parent) {
       Field match = null;
       boolean hasTable = false;
-      for (Field field : scope.fields) {
+      for (Field field : scope.listFieldsInSchema(identifier)) {
         hasTable |= qualifier != null && qualifier.equals(field.table());
         if (field.matchesName(qualifier, name)) {
           if (match != null) {
@@ -152,6 +152,16 @@ record Scope(
         : createUndefinedTableError(identifier, qualifier);
   }
 
+  /** Returns the fields of the schema in {@code identifier}, or all fields if it has none. */
+  private List<Field> listFieldsInSchema(SqlIdentifier identifier) {
+    List<String> names = identifier.names;
+    return names.size() < 3
+        ? fields
+        : fields.stream()
+            .filter(field -> names.get(names.size() - 3).equals(field.schema()))
+            .toList();
+  }
+
   private @Nullable Field findTableValue(Scope level, String name) {
     for (Field field : level.fields) {
       if (field.visibility() == Field.Visibility.TABLE_VALUE
@@ -167,7 +177,7 @@ record Scope(
   List<Field> expandStar(SqlIdentifier star) {
     String qualifier = star.names.size() > 1 ? star.names.get(star.names.size() - 2) : null;
     List<Field> matches =
-        fields.stream()
+        listFieldsInSchema(star).stream()
             .filter(
                 field ->
                     field.visibility() != Field.Visibility.HIDDEN

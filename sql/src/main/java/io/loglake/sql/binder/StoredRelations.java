@@ -3,6 +3,7 @@ package io.loglake.sql.binder;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
@@ -14,7 +15,7 @@ import io.loglake.sql.binder.FromBinder.BoundTable;
 import io.loglake.sql.binder.ViewDefinition.Dependency;
 import io.loglake.sql.binder.ViewDefinition.ViewColumn;
 import io.loglake.sql.parser.SqlException;
-import io.loglake.sql.parser.StatementParser;
+import io.loglake.sql.parser.TableReference;
 import io.loglake.sql.plan.DeclaredTypes;
 import io.loglake.sql.plan.ErrorRedaction;
 import io.loglake.sql.plan.Relation;
@@ -23,55 +24,62 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Binds the tables and views that a statement names, if its user may read them. */
-record StoredRelations(Binder binder, BindEnvironment environment) implements RelationResolver {
-  @Override
-  public Optional<BoundTable> bindRelation(String name) {
-    Optional<TableWrite> pendingWrite = environment.findPendingWrite(name);
-    if (pendingWrite.isPresent()) {
-      checkPrivilege(environment.canReadTable(pendingWrite.get().table().tableId()), "table", name);
-      return pendingWrite.map(this::bindWrite);
-    }
-    TableSnapshot table = environment.getSnapshot().findTable(name).orElse(null);
-    if (table != null) {
-      checkPrivilege(environment.canReadTable(table.getDefinition().tableId()), "table", name);
-      return Optional.of(bindTable(table));
-    }
+record StoredRelations(Binder binder, BindEnvironment environment) {
+  Optional<BoundTable> bindRelation(TableReference reference) {
     return environment
-        .findView(name)
+        .findName(reference)
+        .flatMap(name -> bindName(name).map(table -> table.withName(name)));
+  }
+
+  private Optional<BoundTable> bindName(RelationName name) {
+    String catalogName = name.toCatalogName();
+    if (environment.findPendingWrite(catalogName).orElse(null) instanceof TableWrite write) {
+      return Optional.of(authorizeTable(name, write.table(), () -> bindWrite(write)));
+    }
+    if (environment.getSnapshot().findTable(catalogName).orElse(null)
+        instanceof TableSnapshot table) {
+      return Optional.of(authorizeTable(name, table.getDefinition(), () -> bindTable(table)));
+    }
+    SelectPrivileges reader = environment.getPrivileges();
+    return environment
+        .findView(catalogName)
         .map(
-            view -> {
-              checkPrivilege(environment.canReadView(view.viewId()), "view", name);
-              return canReadAllTables(view) ? bindView(view) : bindBehindBarrier(view);
-            });
+            view ->
+                new SelectAuthorizer(reader, RelationId.ofView(view.viewId()), name)
+                    .bindRelation(view::columns, () -> bindViewForReader(view, reader)));
+  }
+
+  private BoundTable authorizeTable(
+      RelationName name, TableDefinition table, Supplier<BoundTable> tableBinder) {
+    return new SelectAuthorizer(
+            environment.getPrivileges(), RelationId.ofTable(table.tableId()), name)
+        .bindRelation(() -> ViewColumn.listColumns(table), tableBinder);
+  }
+
+  /**
+   * The expressions of {@code reader}, which is the session's user or an outer view's owner, must
+   * not see the rows that the view hides. A session that may read those rows needs no barrier.
+   */
+  private BoundTable bindViewForReader(ViewDefinition view, SelectPrivileges reader) {
+    return canReadAllTables(view, reader) || canReadAllTables(view, environment.getPrivileges())
+        ? bindView(view)
+        : bindBehindBarrier(view);
   }
 
   static Visibility getVisibility(int fieldId) {
     return fieldId < Column.FIRST_USER_FIELD_ID ? Visibility.HIDDEN : Visibility.VISIBLE;
   }
 
-  private boolean canReadAllTables(ViewDefinition view) {
+  private boolean canReadAllTables(ViewDefinition view, SelectPrivileges reader) {
     return view.dependencies().stream()
         .allMatch(
             dependency ->
                 dependency.isView()
-                    ? canReadAllTables(getView(view, dependency))
-                    : environment.canReadTable(dependency.id()));
-  }
-
-  private void checkPrivilege(boolean isGranted, String kind, String name) {
-    if (!isGranted) {
-      throw new SqlException(
-          ErrorCode.INSUFFICIENT_PRIVILEGE,
-          "permission denied for " + kind + " " + name,
-          0,
-          "An administrator can run: GRANT SELECT ON %s TO %s."
-              .formatted(
-                  StatementParser.quoteIdentifier(name),
-                  StatementParser.quoteIdentifier(
-                      environment.getParameter("session_authorization"))));
-    }
+                    ? canReadAllTables(getView(view, dependency), reader)
+                    : reader.canReadTable(dependency.id()));
   }
 
   private BoundTable bindTable(TableSnapshot table) {
@@ -135,6 +143,13 @@ record StoredRelations(Binder binder, BindEnvironment environment) implements Re
   }
 
   private BoundTable bindView(ViewDefinition view) {
+    SelectPrivileges owner = environment.getOwnerPrivileges(view);
+    var resolver =
+        new RelationResolver(
+            view::searchPath,
+            reference ->
+                view.findDependency(reference)
+                    .map(dependency -> authorizeDependency(view, dependency, owner)));
     BoundQuery query =
         BuiltinDefinitions.hidePosition(
             () ->
@@ -143,14 +158,7 @@ record StoredRelations(Binder binder, BindEnvironment environment) implements Re
                     .bindWithLiteralTime(
                         ZoneId.of(view.timeZone()),
                         view.createdAtMillis(),
-                        () ->
-                            binder.bindText(
-                                view.queryText(),
-                                name ->
-                                    view.dependencies().stream()
-                                        .filter(dependency -> dependency.name().equals(name))
-                                        .findFirst()
-                                        .map(dependency -> bindDependency(view, dependency)))));
+                        () -> binder.bindText(view.queryText(), resolver)));
     Binder.checkSize(query.relation());
     return BoundTable.create(
         new BoundQuery(
@@ -173,12 +181,21 @@ record StoredRelations(Binder binder, BindEnvironment environment) implements Re
     return query.columns();
   }
 
-  private BoundTable bindDependency(ViewDefinition view, Dependency dependency) {
+  private BoundTable authorizeDependency(
+      ViewDefinition view, Dependency dependency, SelectPrivileges owner) {
+    return dependency
+        .createAuthorizer(owner)
+        .bindRelation(dependency::columns, () -> bindDependency(view, dependency, owner))
+        .withName(dependency.getRelationName());
+  }
+
+  private BoundTable bindDependency(
+      ViewDefinition view, Dependency dependency, SelectPrivileges owner) {
     BoundTable current;
     List<ViewColumn> currentColumns;
     if (dependency.isView()) {
       ViewDefinition inner = getView(view, dependency);
-      current = bindView(inner);
+      current = bindViewForReader(inner, owner);
       currentColumns = inner.columns();
     } else {
       TableSnapshot table =

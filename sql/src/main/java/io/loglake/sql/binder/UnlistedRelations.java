@@ -5,7 +5,7 @@ import io.loglake.core.type.DataType;
 import io.loglake.engine.function.ObjectNameFunctions;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
-import io.loglake.sql.parser.StatementParser;
+import io.loglake.sql.parser.TableReference;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +17,6 @@ import java.util.Optional;
  * unreadable name is disclosed that the statement does not contain.
  */
 final class UnlistedRelations {
-  private static final String PUBLIC_PREFIX = "public.";
-
   /** PostgreSQL assigns no fixed OID to its built-in views. */
   private static final long FIRST_BUILTIN_VIEW_OID = 13001;
 
@@ -49,13 +47,13 @@ final class UnlistedRelations {
     if (!(ExpressionSimplifier.simplifyExpression(name) instanceof Literal(String text, _))) {
       return new Literal(null, DataType.OID);
     }
-    String qualifiedName = ObjectNameFunctions.qualifyRelationName(text);
-    if (!qualifiedName.startsWith(PUBLIC_PREFIX)) {
+    List<String> identifiers = ObjectNameFunctions.splitRelationName(text);
+    if (identifiers.isEmpty()) {
       return new Literal(0L, DataType.OID);
     }
-    String relationName = qualifiedName.substring(PUBLIC_PREFIX.length());
-    Optional<Long> oid = environment.findRelationOid(relationName);
-    oid.ifPresent(key -> namedRelations.put(key, StatementParser.quoteIdentifier(relationName)));
+    TableReference reference = TableReference.fromIdentifiers(identifiers);
+    Optional<Long> oid = environment.findRelationOid(reference);
+    oid.ifPresent(key -> namedRelations.put(key, reference.formatSql()));
     return new Literal(oid.orElse(0L), DataType.OID);
   }
 

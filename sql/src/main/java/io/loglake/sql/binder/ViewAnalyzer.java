@@ -3,6 +3,7 @@ package io.loglake.sql.binder;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.plan.Expression;
@@ -11,6 +12,7 @@ import io.loglake.sql.binder.FromBinder.BoundTable;
 import io.loglake.sql.binder.ViewDefinition.Dependency;
 import io.loglake.sql.binder.ViewDefinition.ViewColumn;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.NameResolver;
 import io.loglake.sql.plan.Relation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,13 +29,20 @@ public final class ViewAnalyzer {
   private final Binder binder;
   private final Map<String, TableDefinition> tables;
   private final Map<String, ViewDefinition> views;
-  private final Map<String, Dependency> dependencies = new LinkedHashMap<>();
+  private final NameResolver nameResolver;
+  private final SelectPrivileges privileges;
+  private final Map<RelationName, Dependency> dependencies = new LinkedHashMap<>();
 
+  /** {@code nameResolver} and {@code privileges} are those of the view's creator. */
   public ViewAnalyzer(
       BindEnvironment environment,
+      NameResolver nameResolver,
+      SelectPrivileges privileges,
       Map<String, TableDefinition> tables,
       Map<String, ViewDefinition> views) {
     binder = new Binder(environment, List.of(), null);
+    this.nameResolver = nameResolver;
+    this.privileges = privileges;
     this.tables = tables;
     this.views = views;
   }
@@ -42,7 +51,10 @@ public final class ViewAnalyzer {
     // The padding makes error positions refer to the CREATE VIEW statement.
     BoundQuery query =
         binder.bindText(
-            " ".repeat(command.queryOffset()) + command.queryText(), this::bindRelation);
+            " ".repeat(command.queryOffset()) + command.queryText(),
+            new RelationResolver(
+                nameResolver::listSchemaNames,
+                reference -> nameResolver.findName(reference).flatMap(this::bindRelation)));
     if (!binder.getParameterTypes().isEmpty()) {
       throw new LogLakeException(ErrorCode.FEATURE_NOT_SUPPORTED, "a view cannot have parameters");
     }
@@ -71,22 +83,40 @@ public final class ViewAnalyzer {
         command.zone().getId(),
         binder.getEnvironment().getStartTimeMillis(),
         columns,
-        List.copyOf(dependencies.values()));
+        List.copyOf(dependencies.values()),
+        nameResolver.listSchemaNames());
   }
 
-  private Optional<BoundTable> bindRelation(String name) {
-    TableDefinition table = tables.get(name);
-    ViewDefinition view = views.get(name);
+  private Optional<BoundTable> bindRelation(RelationName name) {
+    TableDefinition table = tables.get(name.toCatalogName());
+    ViewDefinition view = views.get(name.toCatalogName());
     if (table != null) {
       dependencies.putIfAbsent(
           name,
           new Dependency(
-              name, false, table.tableId(), ViewColumn.listColumns(table), new TreeSet<>()));
+              name.schemaName(),
+              name.name(),
+              false,
+              table.tableId(),
+              ViewColumn.listColumns(table),
+              new TreeSet<>()));
     } else if (view != null) {
       dependencies.putIfAbsent(
-          name, new Dependency(name, true, view.viewId(), view.columns(), new TreeSet<>()));
+          name,
+          new Dependency(
+              name.schemaName(),
+              name.name(),
+              true,
+              view.viewId(),
+              view.columns(),
+              new TreeSet<>()));
     }
-    return Optional.ofNullable(dependencies.get(name)).map(this::bindColumns);
+    return Optional.ofNullable(dependencies.get(name))
+        .map(
+            dependency ->
+                dependency
+                    .createAuthorizer(privileges)
+                    .bindRelation(dependency::columns, () -> bindColumns(dependency)));
   }
 
   /** The relation is never executed, so it needs only the columns. */
@@ -97,6 +127,7 @@ public final class ViewAnalyzer {
       outputs.add(binder.getAllocator().createColumn(column.type()));
       fields.add(
           new Field(
+              dependency.schemaName(),
               dependency.name(),
               column.name(),
               outputs.getLast(),

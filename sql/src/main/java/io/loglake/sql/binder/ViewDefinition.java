@@ -1,9 +1,13 @@
 package io.loglake.sql.binder;
 
 import com.google.common.collect.Iterables;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
+import io.loglake.sql.parser.TableReference;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -13,6 +17,7 @@ import java.util.Set;
  *
  * @param viewId never reused
  * @param timeZone the zone of the literals in {@code queryText}
+ * @param searchPath the schemas of the unqualified names in {@code queryText}
  */
 public record ViewDefinition(
     int formatVersion,
@@ -22,8 +27,26 @@ public record ViewDefinition(
     String timeZone,
     long createdAtMillis,
     List<ViewColumn> columns,
-    List<Dependency> dependencies) {
-  public static final int FORMAT_VERSION = 1;
+    List<Dependency> dependencies,
+    List<String> searchPath) {
+  /** Version 1 had only the schema public, and its readers would ignore the owner's privileges. */
+  public static final int FORMAT_VERSION = 2;
+
+  public ViewDefinition {
+    searchPath = Objects.requireNonNullElse(searchPath, List.of(RelationName.PUBLIC_SCHEMA));
+  }
+
+  /** Returns the relation that {@code reference} in the view's text had at creation. */
+  Optional<Dependency> findDependency(TableReference reference) {
+    return (reference.schemaName() instanceof String schemaName ? List.of(schemaName) : searchPath)
+        .stream()
+            .map(schemaName -> new RelationName(schemaName, reference.name()))
+            .flatMap(
+                candidate ->
+                    dependencies.stream()
+                        .filter(dependency -> dependency.getRelationName().equals(candidate)))
+            .findFirst();
+  }
 
   public ViewDefinition withName(String newName) {
     return new ViewDefinition(
@@ -34,12 +57,13 @@ public record ViewDefinition(
         timeZone,
         createdAtMillis,
         columns,
-        dependencies);
+        dependencies,
+        searchPath);
   }
 
   /** A column of a view, or of a table that a view reads. */
   public record ViewColumn(int fieldId, String name, DataType type) {
-    static List<ViewColumn> listColumns(TableDefinition table) {
+    public static List<ViewColumn> listColumns(TableDefinition table) {
       return table.schema().columns().stream()
           .filter(column -> !column.isDropped())
           .map(column -> new ViewColumn(column.fieldId(), column.name(), column.type()))
@@ -58,7 +82,24 @@ public record ViewDefinition(
 
   /** A table or view that a view reads, with the name and the columns that it had then. */
   public record Dependency(
-      String name, boolean isView, long id, List<ViewColumn> columns, Set<Integer> usedFieldIds) {
+      String schemaName,
+      String name,
+      boolean isView,
+      long id,
+      List<ViewColumn> columns,
+      Set<Integer> usedFieldIds) {
+    public Dependency {
+      schemaName = Objects.requireNonNullElse(schemaName, RelationName.PUBLIC_SCHEMA);
+    }
+
+    RelationName getRelationName() {
+      return new RelationName(schemaName, name);
+    }
+
+    SelectAuthorizer createAuthorizer(SelectPrivileges privileges) {
+      return new SelectAuthorizer(privileges, new RelationId(isView, id), getRelationName());
+    }
+
     /** Returns whether {@code table} still has every column that the view uses. */
     public boolean isSatisfiedBy(TableDefinition table) {
       List<ViewColumn> currentColumns = ViewColumn.listColumns(table);

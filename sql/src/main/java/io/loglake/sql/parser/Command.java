@@ -1,6 +1,7 @@
 package io.loglake.sql.parser;
 
 import io.loglake.catalog.Catalog.ColumnDefinition;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.type.DataType;
 import java.time.ZoneId;
 import java.util.List;
@@ -70,13 +71,22 @@ public sealed interface Command {
   /** DESCRIBE of a possibly qualified table name. */
   record Describe(List<String> name) implements Command {}
 
-  /** A statement that changes the catalog and needs the admin role. */
+  /**
+   * A statement that changes the catalog. It names relations by {@link RelationName#toCatalogName}.
+   */
   sealed interface Definition extends Command {}
 
   /** CREATE TABLE. */
   record CreateTable(
-      String name, List<ColumnDefinition> columns, Map<String, String> options, boolean ifNotExists)
-      implements Definition {}
+      RelationName relationName,
+      List<ColumnDefinition> columns,
+      Map<String, String> options,
+      boolean ifNotExists)
+      implements Definition {
+    public String name() {
+      return relationName.toCatalogName();
+    }
+  }
 
   /** Any form of ALTER TABLE. */
   sealed interface AlterTable extends Definition {
@@ -100,8 +110,15 @@ public sealed interface Command {
   record ResumeIngest(String tableName, Map<Integer, Long> offsetsByPartition)
       implements AlterTable {}
 
-  /** ALTER TABLE RENAME TO. */
-  record RenameTable(String tableName, String newName) implements AlterTable {}
+  /** ALTER TABLE RENAME TO or SET SCHEMA. */
+  record RenameTable(String tableName, RelationName newRelationName) implements AlterTable {
+    public String newName() {
+      return newRelationName.toCatalogName();
+    }
+  }
+
+  /** ALTER TABLE or ALTER VIEW with OWNER TO. */
+  record SetRelationOwner(String tableName, String ownerName) implements AlterTable {}
 
   /** ALTER TABLE RENAME COLUMN. */
   record RenameColumn(String tableName, String columnName, String newName) implements AlterTable {}
@@ -113,7 +130,8 @@ public sealed interface Command {
   sealed interface Modification extends Command {}
 
   /** INSERT. Without {@code columnNames}, the query fills the first columns. */
-  record Insert(String tableName, List<String> columnNames, Query query) implements Modification {}
+  record Insert(TableReference table, List<String> columnNames, Query query)
+      implements Modification {}
 
   /**
    * The rows that a DELETE selects.
@@ -126,21 +144,21 @@ public sealed interface Command {
   record Selection(SqlSelect query, @Nullable SqlSelect usingJoin, @Nullable SqlSelect usingList) {}
 
   /** COPY FROM STDIN. An empty {@code columnNames} stands for all columns. */
-  record CopyFrom(String tableName, List<String> columnNames, PortalCommand.CopyIn command)
+  record CopyFrom(TableReference table, List<String> columnNames, PortalCommand.CopyIn command)
       implements Modification {}
 
   /** DELETE. */
-  record Delete(String tableName, Selection selection) implements Modification {}
+  record Delete(TableReference table, Selection selection) implements Modification {}
 
   /** DELETE FROM system.rejected_records. */
   record DeleteRejectedRecords(Selection selection) implements Modification {}
 
   /** TRUNCATE. */
-  record Truncate(List<String> tableNames) implements Modification {}
+  record Truncate(List<TableReference> tables) implements Modification {}
 
   /** CREATE TABLE AS. {@code columnNames} replace the first names of the query. */
   record CreateTableAs(
-      String name,
+      TableReference table,
       List<String> columnNames,
       Map<String, String> options,
       boolean ifNotExists,
@@ -150,31 +168,88 @@ public sealed interface Command {
   /** DROP TABLE, which with {@code cascades} also drops the views that read it. */
   record DropTable(String name, boolean ifExists, boolean cascades) implements Definition {}
 
-  /** CREATE VIEW. {@code zone} is the time zone of the literals in {@code queryText}. */
+  /**
+   * CREATE VIEW. {@code zone} and {@code searchPath} are the session's settings for {@code
+   * queryText}.
+   */
   record CreateView(
-      String name,
+      RelationName relationName,
       List<String> columnNames,
       String queryText,
       int queryOffset,
       boolean replaces,
-      ZoneId zone)
+      ZoneId zone,
+      String searchPath)
       implements Definition {
-    public CreateView withZone(ZoneId newZone) {
-      return new CreateView(name, columnNames, queryText, queryOffset, replaces, newZone);
+    public String name() {
+      return relationName.toCatalogName();
+    }
+
+    public CreateView withSettings(ZoneId newZone, String newSearchPath) {
+      return new CreateView(
+          relationName, columnNames, queryText, queryOffset, replaces, newZone, newSearchPath);
     }
   }
 
   /** DROP VIEW. */
   record DropViews(List<String> names, boolean ifExists, boolean cascades) implements Definition {}
 
-  /** GRANT or REVOKE SELECT, on all tables and views if {@code relationNames} is null. */
+  /** CREATE SCHEMA. A null {@code ownerName} is the session's user. */
+  record CreateSchema(String name, @Nullable String ownerName, boolean ifNotExists)
+      implements Definition {}
+
+  /** ALTER SCHEMA OWNER TO. */
+  record SetSchemaOwner(String name, String ownerName) implements Definition {}
+
+  /** DROP SCHEMA, which with {@code cascades} also drops the tables and views in it. */
+  record DropSchemas(List<String> names, boolean ifExists, boolean cascades)
+      implements Definition {}
+
+  /** CREATE ROLE of a role that cannot log in. */
+  record CreateRole(String name) implements Definition {}
+
+  /** REASSIGN OWNED BY. */
+  record ReassignOwned(List<String> ownerNames, String newOwnerName) implements Definition {}
+
+  /** Any form of GRANT or REVOKE. A grantee is a user or a role. */
+  sealed interface GrantOrRevoke extends Definition {
+    boolean isGrant();
+
+    List<String> granteeNames();
+  }
+
+  /**
+   * GRANT or REVOKE on {@code relationNames}, and on all tables and views in {@code schemaNames}.
+   *
+   * @param columnNames the columns of {@code SELECT (columns)}
+   */
   record ChangeGrants(
       boolean isGrant,
-      @Nullable List<String> relationNames,
-      List<String> userNames,
+      List<String> relationNames,
+      List<String> schemaNames,
+      List<String> granteeNames,
       boolean includesSelect,
+      List<String> columnNames,
       Set<WritePrivilege> writePrivileges)
-      implements Definition {}
+      implements GrantOrRevoke {}
+
+  /** GRANT or REVOKE ON SCHEMA. */
+  record ChangeSchemaGrants(
+      boolean isGrant,
+      List<String> schemaNames,
+      List<String> granteeNames,
+      Set<SchemaPrivilege> privileges)
+      implements GrantOrRevoke {}
+
+  /** GRANT or REVOKE of membership in roles. */
+  record ChangeMemberships(boolean isGrant, List<String> roleNames, List<String> granteeNames)
+      implements GrantOrRevoke {}
+
+  /** The right to name the relations of a schema, or to create one in it. */
+  enum SchemaPrivilege {
+    USAGE,
+    CREATE
+  }
 
   /** The right to run the statement of this name on a table. */
   enum WritePrivilege {
@@ -201,6 +276,6 @@ public sealed interface Command {
     }
   }
 
-  /** DROP USER. */
+  /** DROP USER or DROP ROLE. */
   record DropUser(String name, boolean ifExists) implements Definition {}
 }

@@ -35,9 +35,11 @@ final class CommandParser {
           "vacuum");
 
   private final LexemeCursor cursor;
+  private final DefinitionParser definitions;
 
-  CommandParser(LexemeCursor cursor) {
+  CommandParser(LexemeCursor cursor, NameResolver resolver) {
     this.cursor = cursor;
+    definitions = new DefinitionParser(cursor, resolver);
   }
 
   Command parseCommand() {
@@ -83,11 +85,12 @@ final class CommandParser {
           case "close" -> new Command.CloseCursor(parseNameUnless("all"));
           case "copy" -> new CopyParser(cursor).parseCopy();
           case "discard" -> parseDiscard();
-          case "create" -> new DefinitionParser(cursor).parseCreate();
+          case "create" -> definitions.parseCreate();
           case "grant", "revoke" ->
-              new DefinitionParser(cursor).parseGrants(first.matches("grant"));
-          case "alter" -> new DefinitionParser(cursor).parseAlter();
-          case "drop" -> new DefinitionParser(cursor).parseDrop();
+              new GrantParser(cursor, definitions, first.matches("grant")).parseGrants();
+          case "reassign" -> definitions.parseReassign();
+          case "alter" -> definitions.parseAlter();
+          case "drop" -> definitions.parseDrop();
           case "insert" -> new ModificationParser(cursor).parseInsert();
           case "delete" -> new ModificationParser(cursor).parseDelete();
           case "truncate" -> new ModificationParser(cursor).parseTruncate();
@@ -158,7 +161,8 @@ final class CommandParser {
     }
     List<String> values = new ArrayList<>();
     do {
-      values.add(cursor.expectValue());
+      String value = cursor.expectValue();
+      values.add(name.equals("search_path") ? StatementParser.quoteIdentifier(value) : value);
     } while (cursor.acceptSyntax(","));
     return new Command.SetParameter(name, String.join(", ", values), isLocal, "SET");
   }

@@ -104,7 +104,7 @@ final class CopyParser {
 
   private Command parseCopyFrom() {
     isInput = true;
-    String tableName = new DefinitionParser(cursor).parseTableName();
+    TableReference table = cursor.expectTableReference();
     List<String> columnNames = List.of();
     if (cursor.acceptSyntax("(")) {
       columnNames = cursor.expectIdentifiers(",");
@@ -122,7 +122,7 @@ final class CopyParser {
     if (cursor.peekLexeme(0).matches("where")) {
       throw cursor.createUnsupportedError("COPY FROM with WHERE");
     }
-    return new Command.CopyFrom(tableName, columnNames, (PortalCommand.CopyIn) createCommand());
+    return new Command.CopyFrom(table, columnNames, (PortalCommand.CopyIn) createCommand());
   }
 
   private void parseOptions() {

@@ -4,21 +4,22 @@ import com.google.common.primitives.Longs;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.sql.parser.Lexeme.Kind;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Parses CREATE, ALTER, DROP, GRANT and REVOKE. */
+/** Parses CREATE, ALTER, DROP and REASSIGN. */
 final class DefinitionParser {
   private static final Set<String> UNSUPPORTED_CONSTRAINTS =
       Set.of(
@@ -32,8 +33,10 @@ final class DefinitionParser {
           "generated");
 
   private final LexemeCursor cursor;
+  private final NameResolver resolver;
 
-  DefinitionParser(LexemeCursor cursor) {
+  DefinitionParser(LexemeCursor cursor, NameResolver resolver) {
+    this.resolver = resolver;
     this.cursor = cursor;
   }
 
@@ -44,11 +47,30 @@ final class DefinitionParser {
     if (cursor.acceptSyntax("view")) {
       return parseCreateView(false);
     }
-    return acceptUserKeyword() ? new UserParser(cursor).parseUser(true) : parseCreateTable();
+    if (cursor.acceptSyntax("schema")) {
+      return parseCreateSchema();
+    }
+    if (cursor.acceptSyntax("role")) {
+      return new UserParser(cursor).parseCreateRole();
+    }
+    return cursor.acceptSyntax("user")
+        ? new UserParser(cursor).parseUser(true)
+        : parseCreateTable();
+  }
+
+  private Command parseCreateSchema() {
+    boolean ifNotExists = cursor.acceptSyntax("if", "not", "exists");
+    if (cursor.acceptSyntax("authorization")) {
+      String ownerName = cursor.expectIdentifier();
+      return new Command.CreateSchema(ownerName, ownerName, ifNotExists);
+    }
+    String name = cursor.expectIdentifier();
+    return new Command.CreateSchema(
+        name, cursor.acceptSyntax("authorization") ? cursor.expectIdentifier() : null, ifNotExists);
   }
 
   private Command parseCreateView(boolean replaces) {
-    String name = parseTableName();
+    RelationName name = resolver.resolveNewName(cursor.expectTableReference());
     List<String> columnNames = List.of();
     if (cursor.acceptSyntax("(")) {
       columnNames = cursor.expectIdentifiers(",");
@@ -65,78 +87,39 @@ final class DefinitionParser {
             cursor.getRemainingText(),
             cursor.peekLexeme(0).start(),
             replaces,
-            ZoneOffset.UTC);
+            ZoneOffset.UTC,
+            RelationName.PUBLIC_SCHEMA);
     StatementParser.parseQuery(cursor);
     return command;
   }
 
-  Command parseGrants(boolean isGrant) {
-    boolean includesSelect = cursor.acceptSyntax("all", "privileges") || cursor.acceptSyntax("all");
-    Set<Command.WritePrivilege> writePrivileges = EnumSet.allOf(Command.WritePrivilege.class);
-    if (!includesSelect) {
-      writePrivileges.clear();
-      do {
-        if (cursor.acceptSyntax("select")) {
-          includesSelect = true;
-        } else if (cursor.peekLexeme(0).matchesAny(Set.of("insert", "delete", "truncate"))) {
-          writePrivileges.add(
-              Command.WritePrivilege.valueOf(cursor.readLexeme().text().toUpperCase(Locale.ROOT)));
-        } else {
-          throw cursor.createUnsupportedError(
-              "a privilege other than SELECT, INSERT, DELETE and TRUNCATE");
-        }
-      } while (cursor.acceptSyntax(","));
-    }
-    if (!cursor.acceptSyntax("on")) {
-      throw cursor.createUnsupportedError("a privilege on anything but whole tables and views");
-    }
-    List<String> relationNames = null;
-    if (cursor.acceptSyntax("all", "tables", "in", "schema")) {
-      if (!cursor.peekLexeme(0).text().equals("public")) {
-        throw cursor.createUnsupportedError("a privilege outside the schema public");
-      }
-      cursor.expectIdentifier();
-    } else {
-      if (cursor.peekLexeme(0).matchesAny(Set.of("schema", "database"))
-          && !cursor.peekLexeme(1).matchesAny(Set.of("to", "from", ","))) {
-        throw cursor.createUnsupportedError("a privilege on a schema or database");
-      }
-      cursor.acceptSyntax("table");
-      relationNames = parseTableNames();
-    }
-    cursor.expectSyntax(isGrant ? "to" : "from");
-    if (cursor.peekLexeme(0).matches("public")) {
-      throw cursor.createUnsupportedError("PUBLIC in place of user names");
-    }
-    List<String> userNames = cursor.expectIdentifiers(",");
-    if (cursor.peekLexeme(0).matches("with")) {
-      throw cursor.createUnsupportedError("WITH GRANT OPTION");
-    }
-    if (!isGrant) {
-      parseCascade();
-    }
-    return new Command.ChangeGrants(
-        isGrant, relationNames, userNames, includesSelect, writePrivileges);
+  Command parseReassign() {
+    cursor.expectSyntax("owned");
+    cursor.expectSyntax("by");
+    List<String> ownerNames = cursor.expectIdentifiers(",");
+    cursor.expectSyntax("to");
+    return new Command.ReassignOwned(ownerNames, cursor.expectIdentifier());
   }
 
-  private List<String> parseTableNames() {
+  /** See {@link #parseTableName}. */
+  List<String> parseTableNames(boolean ifExists) {
     List<String> names = new ArrayList<>();
     do {
-      names.add(parseTableName());
+      parseTableName(ifExists).ifPresent(names::add);
     } while (cursor.acceptSyntax(","));
     return names;
   }
 
-  private boolean parseCascade() {
+  boolean parseCascade() {
     return !cursor.acceptSyntax("restrict") && cursor.acceptSyntax("cascade");
   }
 
   private Command parseCreateTable() {
     expectTableKeyword("CREATE");
     boolean ifNotExists = cursor.acceptSyntax("if", "not", "exists");
-    String name = parseTableName();
+    TableReference table = cursor.expectTableReference();
     if (!cursor.peekLexeme(0).matches("(") || cursor.peekLexeme(2).matchesAny(Set.of(",", ")"))) {
-      return new ModificationParser(cursor).parseCreateTableAs(name, ifNotExists);
+      return new ModificationParser(cursor).parseCreateTableAs(table, ifNotExists);
     }
     List<ColumnDefinition> columns = new ArrayList<>();
     cursor.expectSyntax("(");
@@ -145,34 +128,63 @@ final class DefinitionParser {
     } while (cursor.acceptSyntax(","));
     cursor.expectSyntax(")");
     return new Command.CreateTable(
-        name, columns, cursor.acceptSyntax("with") ? parseOptions() : Map.of(), ifNotExists);
+        resolver.resolveNewName(table),
+        columns,
+        cursor.acceptSyntax("with") ? parseOptions(cursor) : Map.of(),
+        ifNotExists);
   }
 
   Command parseAlter() {
     if (cursor.acceptSyntax("view")) {
-      String name = parseTableName();
-      if (!cursor.acceptSyntax("rename", "to")) {
-        throw cursor.createUnsupportedError("ALTER VIEW other than RENAME TO");
+      return parseRelationAction(resolver.resolveName(cursor.expectTableReference()))
+          .orElseThrow(
+              () ->
+                  cursor.createUnsupportedError(
+                      "ALTER VIEW other than RENAME TO, SET SCHEMA and OWNER TO"));
+    }
+    if (cursor.acceptSyntax("schema")) {
+      String name = cursor.expectIdentifier();
+      if (!cursor.acceptSyntax("owner", "to")) {
+        throw cursor.createUnsupportedError("ALTER SCHEMA other than OWNER TO");
       }
-      return new Command.RenameTable(name, cursor.expectIdentifier());
+      return new Command.SetSchemaOwner(name, cursor.expectIdentifier());
     }
     return acceptUserKeyword() ? new UserParser(cursor).parseUser(false) : parseAlterTable();
   }
 
   private Command parseAlterTable() {
     expectTableKeyword("ALTER");
-    String name = parseTableName();
+    RelationName name = resolver.resolveName(cursor.expectTableReference());
+    return parseRelationAction(name).orElseGet(() -> parseTableAction(name.toCatalogName()));
+  }
+
+  /** Parses an action that applies to both tables and views, if one is next. */
+  private Optional<Command> parseRelationAction(RelationName name) {
+    String catalogName = name.toCatalogName();
+    if (cursor.acceptSyntax("rename", "to")) {
+      return Optional.of(
+          new Command.RenameTable(
+              catalogName, new RelationName(name.schemaName(), cursor.expectIdentifier())));
+    }
+    if (cursor.acceptSyntax("set", "schema")) {
+      return Optional.of(
+          new Command.RenameTable(
+              catalogName, new RelationName(cursor.expectIdentifier(), name.name())));
+    }
+    return cursor.acceptSyntax("owner", "to")
+        ? Optional.of(new Command.SetRelationOwner(catalogName, cursor.expectIdentifier()))
+        : Optional.empty();
+  }
+
+  private Command parseTableAction(String name) {
     if (cursor.acceptSyntax("set")) {
-      return new Command.SetTableOptions(name, parseOptions());
+      return new Command.SetTableOptions(name, parseOptions(cursor));
     }
     if (cursor.acceptSyntax("resume", "ingest")) {
       return new Command.ResumeIngest(name, parsePartitionOffsets());
     }
     if (cursor.acceptSyntax("alter")) {
       return parseAlterColumn(name);
-    }
-    if (cursor.acceptSyntax("rename", "to")) {
-      return new Command.RenameTable(name, cursor.expectIdentifier());
     }
     if (cursor.acceptSyntax("rename")) {
       cursor.acceptSyntax("column");
@@ -186,7 +198,7 @@ final class DefinitionParser {
 
     if (!cursor.acceptSyntax("add")) {
       throw cursor.createUnsupportedError(
-          "ALTER TABLE other than ADD, ALTER, DROP, RENAME, SET and RESUME INGEST");
+          "ALTER TABLE other than ADD, ALTER, DROP, RENAME, OWNER TO, SET and RESUME INGEST");
     }
     cursor.acceptSyntax("column");
     boolean ifNotExists = cursor.acceptSyntax("if", "not", "exists");
@@ -264,7 +276,11 @@ final class DefinitionParser {
   Command parseDrop() {
     if (cursor.acceptSyntax("view")) {
       boolean ifExists = cursor.acceptSyntax("if", "exists");
-      return new Command.DropViews(parseTableNames(), ifExists, parseCascade());
+      return new Command.DropViews(parseTableNames(ifExists), ifExists, parseCascade());
+    }
+    if (cursor.acceptSyntax("schema")) {
+      boolean ifExists = cursor.acceptSyntax("if", "exists");
+      return new Command.DropSchemas(cursor.expectIdentifiers(","), ifExists, parseCascade());
     }
     boolean isUser = acceptUserKeyword();
     if (!isUser) {
@@ -274,8 +290,12 @@ final class DefinitionParser {
     Command command =
         isUser
             ? new Command.DropUser(cursor.expectIdentifier(), ifExists)
-            : new Command.DropTable(
-                parseTableName(), ifExists, cursor.peekLexeme(0).matches("cascade"));
+            : parseTableName(ifExists)
+                .<Command>map(
+                    name ->
+                        new Command.DropTable(
+                            name, ifExists, cursor.peekLexeme(0).matches("cascade")))
+                .orElse(new Command.Acknowledge("DROP TABLE"));
     if (cursor.peekLexeme(0).matches(",")) {
       throw cursor.createUnsupportedError("more than one name in DROP");
     }
@@ -347,7 +367,7 @@ final class DefinitionParser {
     }
   }
 
-  Map<String, String> parseOptions() {
+  static Map<String, String> parseOptions(LexemeCursor cursor) {
     Map<String, String> options = new LinkedHashMap<>();
     cursor.expectSyntax("(");
     do {
@@ -366,11 +386,10 @@ final class DefinitionParser {
     return options;
   }
 
-  String parseTableName() {
-    cursor.acceptSyntax("loglake", ".");
-    if (cursor.peekLexeme(1).matches(".") && !cursor.peekLexeme(0).text().equals("public")) {
-      throw cursor.createUnsupportedError("a table outside the schema public");
-    }
-    return cursor.expectIdentifiers(".").getLast();
+  /** Returns a catalog name. With {@code ifExists}, a name that no relation can have is omitted. */
+  private Optional<String> parseTableName(boolean ifExists) {
+    TableReference reference = cursor.expectTableReference();
+    return (ifExists ? resolver.findName(reference) : Optional.of(resolver.resolveName(reference)))
+        .map(RelationName::toCatalogName);
   }
 }

@@ -96,6 +96,10 @@ final class LexemeCursor {
     return names;
   }
 
+  TableReference expectTableReference() {
+    return TableReference.fromIdentifiers(expectIdentifiers("."));
+  }
+
   /** Consumes a pair of parentheses, and returns a cursor over the lexemes between them. */
   LexemeCursor readParenthesized() {
     expectSyntax("(");

@@ -24,38 +24,36 @@ final class ModificationParser {
           "except");
 
   private final LexemeCursor cursor;
-  private final DefinitionParser definitions;
 
   ModificationParser(LexemeCursor cursor) {
     this.cursor = cursor;
-    definitions = new DefinitionParser(cursor);
   }
 
   Command parseInsert() {
     cursor.expectSyntax("into");
-    String tableName = definitions.parseTableName();
+    TableReference table = cursor.expectTableReference();
     List<String> columnNames = parseColumnNames();
     rejectUnsupportedClauses();
-    return new Command.Insert(tableName, columnNames, StatementParser.parseQuery(cursor));
+    return new Command.Insert(table, columnNames, StatementParser.parseQuery(cursor));
   }
 
   /** Starts after the table's name. */
-  Command parseCreateTableAs(String name, boolean ifNotExists) {
+  Command parseCreateTableAs(TableReference table, boolean ifNotExists) {
     List<String> columnNames = parseColumnNames();
     Map<String, String> options =
-        cursor.acceptSyntax("with") ? definitions.parseOptions() : Map.of();
+        cursor.acceptSyntax("with") ? DefinitionParser.parseOptions(cursor) : Map.of();
     cursor.expectSyntax("as");
     rejectUnsupportedClauses();
     return new Command.CreateTableAs(
-        name, columnNames, options, ifNotExists, StatementParser.parseQuery(cursor));
+        table, columnNames, options, ifNotExists, StatementParser.parseQuery(cursor));
   }
 
   Command parseTruncate() {
     cursor.acceptSyntax("table");
-    List<String> tableNames = new ArrayList<>();
+    List<TableReference> tables = new ArrayList<>();
     do {
       cursor.acceptSyntax("only");
-      tableNames.add(definitions.parseTableName());
+      tables.add(cursor.expectTableReference());
     } while (cursor.acceptSyntax(","));
     // No table has a sequence or a foreign key.
     if (!cursor.acceptSyntax("restart", "identity")) {
@@ -64,7 +62,7 @@ final class ModificationParser {
     if (!cursor.acceptSyntax("cascade")) {
       cursor.acceptSyntax("restrict");
     }
-    return new Command.Truncate(tableNames);
+    return new Command.Truncate(tables);
   }
 
   Command parseDelete() {
@@ -73,11 +71,13 @@ final class ModificationParser {
     cursor.acceptSyntax("only");
     int nameStart = cursor.peekLexeme(0).start();
     List<Lexeme> query = new ArrayList<>(createSyntax("select", "true", "from"));
-    boolean isRejected = cursor.acceptSyntax("system", ".", "rejected_records");
-    String tableName = isRejected ? "rejected_records" : definitions.parseTableName();
-    query.addAll(createSyntax(isRejected ? "system" : "public", "."));
-    query.add(
-        new Lexeme(Kind.QUOTED_IDENTIFIER, tableName, nameStart, cursor.peekLexeme(-1).end()));
+    TableReference table = cursor.expectTableReference();
+    int nameEnd = cursor.peekLexeme(-1).end();
+    if (table.schemaName() instanceof String schemaName) {
+      query.add(new Lexeme(Kind.QUOTED_IDENTIFIER, schemaName, nameStart, nameEnd));
+      query.add(new Lexeme(Kind.PUNCTUATION, ".", nameStart, nameEnd));
+    }
+    query.add(new Lexeme(Kind.QUOTED_IDENTIFIER, table.name(), nameStart, nameEnd));
     if (cursor.acceptSyntax("as")
         || !cursor.isAtEnd() && !cursor.peekLexeme(0).matchesAny(TokenSource.RESERVED_WORDS)) {
       query.addAll(createSyntax("as"));
@@ -85,9 +85,9 @@ final class ModificationParser {
       query.add(cursor.peekLexeme(-1));
     }
     Command.Selection selection = parseSelection(query);
-    return isRejected
+    return table.equals(new TableReference("system", "rejected_records"))
         ? new Command.DeleteRejectedRecords(selection)
-        : new Command.Delete(tableName, selection);
+        : new Command.Delete(table, selection);
   }
 
   /**

@@ -108,6 +108,14 @@ public final class StatementParser {
 
   /** Parses one statement, which may end with semicolons. */
   public static Command parseStatement(String sql) {
+    return parseStatement(sql, NameResolver.SYNTAX_ONLY);
+  }
+
+  /**
+   * A {@link Command.Definition} is executable only if the session's {@code resolver} resolved its
+   * names.
+   */
+  public static Command parseStatement(String sql, NameResolver resolver) {
     checkLength(sql);
     List<Lexeme> lexemes = new ArrayList<>();
     Lexer lexer = new Lexer(sql);
@@ -155,7 +163,7 @@ public final class StatementParser {
           lexeme.start() + 1,
           null);
     }
-    return new CommandParser(new LexemeCursor(sql, lexemes)).parseCommand();
+    return new CommandParser(new LexemeCursor(sql, lexemes), resolver).parseCommand();
   }
 
   /** Returns a valid statement about a user with its password masked, and without comments. */

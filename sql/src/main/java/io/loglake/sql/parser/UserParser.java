@@ -5,7 +5,7 @@ import io.loglake.core.config.Units;
 import io.loglake.sql.parser.Lexeme.Kind;
 import java.util.function.ToLongFunction;
 
-/** Parses CREATE USER and ALTER USER from the name on. */
+/** Parses CREATE USER, CREATE ROLE and ALTER USER from the name on. */
 final class UserParser {
   private final LexemeCursor cursor;
 
@@ -13,15 +13,31 @@ final class UserParser {
     this.cursor = cursor;
   }
 
+  /** With an attribute of a user, CREATE ROLE is CREATE USER. */
+  Command parseCreateRole() {
+    String name = cursor.expectIdentifier();
+    cursor.acceptSyntax("with");
+    cursor.acceptSyntax("inherit");
+    if (!cursor.acceptSyntax("nologin") && !cursor.isAtEnd()) {
+      return parseAttributes(name, true);
+    }
+    cursor.acceptSyntax("inherit");
+    return new Command.CreateRole(name);
+  }
+
   Command parseUser(boolean isNew) {
     String name = cursor.expectIdentifier();
+    cursor.acceptSyntax("with");
+    return parseAttributes(name, isNew);
+  }
+
+  private Command parseAttributes(String name, boolean isNew) {
     String password = null;
     Boolean isAdmin = null;
     Boolean isRestricted = null;
     Integer maxConcurrentQueries = null;
     Long timeLimitMillis = null;
     Long memoryLimitBytes = null;
-    cursor.acceptSyntax("with");
     while (!cursor.isAtEnd()) {
       if (cursor.acceptSyntax("password") || cursor.acceptSyntax("encrypted", "password")) {
         if (cursor.peekLexeme(0).kind() != Kind.STRING) {

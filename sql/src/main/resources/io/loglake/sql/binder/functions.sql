@@ -14,9 +14,10 @@ CREATE FUNCTION current_role() AS current_user;
 CREATE FUNCTION user() AS current_user;
 CREATE FUNCTION current_database() AS 'loglake'::text;
 CREATE FUNCTION current_catalog() AS current_database();
-CREATE FUNCTION current_schema() AS 'public'::text;
+CREATE FUNCTION current_schema() AS element_at(list_search_path(), 1);
 CREATE FUNCTION current_schemas(includes_implicit) AS
-  CASE WHEN includes_implicit THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END;
+  CASE WHEN includes_implicit AND NOT array_contains(list_search_path(), 'pg_catalog')
+    THEN ARRAY['pg_catalog'] || list_search_path() ELSE list_search_path() END;
 CREATE FUNCTION pg_is_in_recovery() AS false;
 -- No session can hold an advisory lock. Connection pools call this on release.
 CREATE FUNCTION pg_advisory_unlock_all() AS ''::text;

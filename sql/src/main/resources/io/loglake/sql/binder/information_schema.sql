@@ -1,6 +1,6 @@
 CREATE VIEW information_schema.schemata AS
-SELECT current_database() AS catalog_name, nspname AS schema_name, 'admin' AS schema_owner
-FROM pg_catalog.pg_namespace;
+SELECT current_database() AS catalog_name, schema_name, owner_name AS schema_owner
+FROM system.schemas;
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, table_name,

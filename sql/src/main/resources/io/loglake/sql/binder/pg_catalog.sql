@@ -2,14 +2,13 @@
 -- catalog of objects that LogLake does not have; it is always empty.
 
 CREATE VIEW pg_catalog.pg_namespace AS
-SELECT oid::oid, nspname, 10::oid AS nspowner, NULL::text[] AS nspacl
-FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (12000, 'system'), (13000, 'information_schema'))
-  AS namespaces (oid, nspname);
+SELECT schema_oid AS oid, schema_name AS nspname, owner_oid AS nspowner, NULL::text[] AS nspacl
+FROM system.schemas;
 
 CREATE VIEW pg_catalog.pg_class AS
 SELECT table_oid AS oid, table_name AS relname,
-  (CASE schema_name WHEN 'public' THEN 2200 ELSE 12000 END)::oid AS relnamespace,
-  0::oid AS reltype, 0::oid AS reloftype, 10::oid AS relowner, 0::oid AS relam, 0::oid AS relfilenode,
+  schema_oid AS relnamespace,
+  0::oid AS reltype, 0::oid AS reloftype, owner_oid AS relowner, 0::oid AS relam, 0::oid AS relfilenode,
   0::oid AS reltablespace, 0 AS relpages,
   (CASE WHEN NOT is_view THEN coalesce(row_count, -1) END)::float8 AS reltuples, 0::oid AS reltoastrelid,
   false AS relhasindex, false AS relisshared, 'p' AS relpersistence,
@@ -62,16 +61,21 @@ FROM (SELECT oid, name, length, category, 0, array_oid, display_name, input_oid,
   AS types (oid, typname, typlen, typcategory, typelem, typarray, display_name, typinput, typoutput, typreceive, typsend);
 
 CREATE VIEW pg_catalog.pg_roles AS
-SELECT user_name AS rolname, role = 'admin' AS rolsuper, true AS rolinherit,
-  role = 'admin' AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication,
+SELECT name AS rolname, kind = 'admin' AS rolsuper, true AS rolinherit,
+  kind = 'admin' AS rolcreaterole, false AS rolcreatedb, can_login AS rolcanlogin, false AS rolreplication,
   -1 AS rolconnlimit, '********' AS rolpassword, NULL::timestamptz AS rolvaliduntil,
   false AS rolbypassrls, NULL::text[] AS rolconfig,
-  9 + row_number() OVER (ORDER BY user_name <> 'admin', user_name) AS oid
-FROM system.users;
+  role_oid AS oid
+FROM system.roles;
+
+CREATE VIEW pg_catalog.pg_auth_members AS
+SELECT granted.role_oid AS roleid, members.role_oid AS member, 10::oid AS grantor, false AS admin_option
+FROM (SELECT role_oid, unnest(member_of) AS granted_name FROM system.roles) AS members
+  JOIN system.roles AS granted ON granted.name = granted_name;
 
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper
-FROM pg_catalog.pg_roles;
+FROM pg_catalog.pg_roles WHERE rolcanlogin;
 
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 5::oid AS oid, current_database() AS datname, 10::oid AS datdba, 6 AS encoding,
@@ -93,13 +97,13 @@ SELECT current_database() AS datname, pid, user_name AS usename,
 FROM system.recent_queries WHERE state = 'running';
 
 CREATE VIEW pg_catalog.pg_tables AS
-SELECT schema_name AS schemaname, table_name AS tablename, 'admin' AS tableowner,
+SELECT schema_name AS schemaname, table_name AS tablename, owner_name AS tableowner,
   NULL::text AS tablespace, false AS hasindexes, false AS hasrules, false AS hastriggers,
   false AS rowsecurity
 FROM system.relations WHERE NOT is_view;
 
 CREATE VIEW pg_catalog.pg_views AS
-SELECT schema_name AS schemaname, table_name AS viewname, 'admin' AS viewowner, definition
+SELECT schema_name AS schemaname, table_name AS viewname, owner_name AS viewowner, definition
 FROM system.relations WHERE is_view;
 
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
@@ -113,7 +117,6 @@ CREATE VIEW pg_catalog.pg_get_keywords() AS SELECT word, 'R' AS catcode FROM sys
 
 CREATE TABLE pg_catalog.pg_am (oid oid, amname text, amtype text);
 CREATE TABLE pg_catalog.pg_attrdef (oid oid, adrelid oid, adnum int2, adbin text);
-CREATE TABLE pg_catalog.pg_auth_members (roleid oid, member oid, grantor oid, admin_option bool);
 CREATE TABLE pg_catalog.pg_collation (oid oid, collname text, collnamespace oid);
 CREATE TABLE pg_catalog.pg_constraint (oid oid, conname text, connamespace oid, contype text,
   condeferrable bool, condeferred bool, convalidated bool, conrelid oid, contypid oid, conindid oid,
@@ -180,7 +183,7 @@ CREATE FUNCTION regnamespaceout(namespace_oid) AS
     (SELECT array_agg(nspname ORDER BY oid) FROM pg_catalog.pg_namespace));
 CREATE FUNCTION to_regnamespace(namespace_name) AS
   (SELECT oid FROM pg_catalog.pg_namespace
-   WHERE 'public.' || nspname = qualify_relation_name(namespace_name))::regnamespace;
+   WHERE '.' || nspname = qualify_relation_name(namespace_name))::regnamespace;
 CREATE FUNCTION regprocin(function_name) AS parse_oid('stored function', function_name, to_regproc(function_name));
 CREATE FUNCTION regprocout(function_oid) AS
   format_oid(function_oid, (SELECT array_agg(oid ORDER BY oid) FROM pg_catalog.type_functions),
@@ -200,14 +203,17 @@ CREATE FUNCTION regclassin(class_name) AS parse_oid('relation', class_name, to_r
 CREATE FUNCTION regclassout(class_oid) AS
   format_oid(class_oid,
     (SELECT array_agg(table_oid ORDER BY table_oid) FROM system.relations) || list_unlisted_oids(),
-    (SELECT array_agg(CASE schema_name WHEN 'public' THEN '' ELSE schema_name || '.' END || quote_ident(table_name)
+    (SELECT array_agg(CASE WHEN is_visible THEN '' ELSE quote_ident(schema_name) || '.' END || quote_ident(table_name)
        ORDER BY table_oid) FROM system.relations) || list_unlisted_names());
 CREATE FUNCTION to_regclass(class_name) AS
   coalesce(find_listed_oid(class_name), nullif(find_named_relation(class_name), 0),
     element_at(list_unlisted_oids(), array_position(list_unlisted_names(),
-      regexp_replace(qualify_relation_name(class_name), '^(public|pg_catalog)\.pg_', 'pg_'))))::regclass;
+      regexp_replace(qualify_relation_name(class_name), '^(pg_catalog)?\.pg_', 'pg_'))))::regclass;
 CREATE FUNCTION find_listed_oid(class_name) AS
-  (SELECT table_oid FROM system.relations WHERE schema_name || '.' || table_name = qualify_relation_name(class_name));
+  (SELECT table_oid
+   FROM (SELECT table_oid, schema_name || '.' || table_name AS lookup_name FROM system.relations
+         UNION ALL SELECT table_oid, '.' || table_name FROM system.relations WHERE is_visible) AS relations
+   WHERE lookup_name = qualify_relation_name(class_name));
 -- This is NULL for the tables of pg_catalog, and for those that the user may not read.
 CREATE FUNCTION get_listed_oid(class_name) AS
   CASE WHEN class_name ~ '^[0-9]+$' THEN try_cast(class_name AS bigint)::oid
@@ -215,13 +221,14 @@ CREATE FUNCTION get_listed_oid(class_name) AS
       is_catalog_name(class_name) OR coalesce(find_named_relation(class_name) <> 0, is_role(current_user, 'restricted')),
       class_name) THEN NULL::oid END) END;
 CREATE FUNCTION is_catalog_name(class_name) AS
-  qualify_relation_name(class_name) ~ '^((public|pg_catalog)\.pg_|information_schema\.)';
+  qualify_relation_name(class_name) ~ '^((pg_catalog)?\.pg_|information_schema\.)';
 -- The subqueries of these functions are uncorrelated, so they become constants and add no joins.
 CREATE FUNCTION is_role(role_name, kind_pattern) AS
-  array_contains((SELECT coalesce(array_agg(user_name), '{}') FROM system.users WHERE role LIKE kind_pattern), role_name);
+  array_contains((SELECT coalesce(array_agg(name), '{}') FROM system.roles WHERE kind LIKE kind_pattern), role_name);
 
--- Tables of the schema public have identifiers from 16384 on.
-CREATE FUNCTION pg_table_is_visible(class_oid) AS class_oid >= 16384;
+CREATE FUNCTION pg_table_is_visible(class_oid) AS
+  array_contains((SELECT coalesce(array_agg(table_oid::bigint), '{}') FROM system.relations WHERE is_visible),
+    class_oid::oid::bigint);
 CREATE FUNCTION pg_type_is_visible(type_oid) AS true;
 CREATE FUNCTION pg_function_is_visible(function_oid) AS true;
 CREATE FUNCTION pg_collation_is_visible(collation_oid) AS true;
@@ -239,36 +246,71 @@ CREATE FUNCTION pg_database_size(database) AS
   (SELECT CASE WHEN count(size_bytes) = count(*) THEN coalesce(sum(size_bytes), 0)::bigint END
    FROM system.relations WHERE NOT is_view);
 
--- Every user may use every schema, and only administrators may create tables.
+CREATE FUNCTION resolve_role_name(name_or_oid) AS
+  coalesce(element_at((SELECT array_agg(name ORDER BY role_oid) FROM system.roles), try_cast(name_or_oid::text AS int) - 9),
+    name_or_oid::text);
+-- A role name has no control character.
+CREATE FUNCTION list_effective_roles(role_name) AS
+  string_to_array(element_at(
+    (SELECT array_agg(array_to_string(effective_roles, chr(10)) ORDER BY role_oid) FROM system.roles),
+    array_position((SELECT array_agg(name ORDER BY role_oid) FROM system.roles), role_name)), chr(10));
+CREATE FUNCTION pg_has_role(grantee, granted, privilege) AS
+  is_role_member(resolve_role_name(grantee), resolve_role_name(granted), privilege);
+CREATE FUNCTION pg_has_role(granted, privilege) AS pg_has_role(current_user, granted, privilege);
+CREATE FUNCTION is_role_member(role_name, granted_name, privilege) AS
+  CASE WHEN check_role_exists(is_role(role_name, '%'), role_name) AND check_role_exists(is_role(granted_name, '%'), granted_name)
+    THEN is_role(role_name, 'admin')
+      OR privilege ~* '(member|usage) *(,|$)' AND array_contains(list_effective_roles(role_name), granted_name) END;
 CREATE FUNCTION has_table_privilege(grantee, object, privileges) AS
-  has_relation_privilege(
-    coalesce(element_at((SELECT array_agg(rolname ORDER BY oid) FROM pg_catalog.pg_roles), try_cast(grantee::text AS int) - 9),
-      grantee::text),
-    object::text, get_listed_oid(object::text), parse_table_privileges(privileges));
-CREATE FUNCTION has_relation_privilege(role_name, class_name, class_oid, privileges) AS
+  has_named_privilege(grantee, object, privileges, '');
+CREATE FUNCTION has_table_privilege(object, privileges) AS has_table_privilege(current_user, object, privileges);
+CREATE FUNCTION has_any_column_privilege(grantee, object, privileges) AS
+  has_named_privilege(grantee, object, privileges, '.*');
+CREATE FUNCTION has_any_column_privilege(object, privileges) AS has_any_column_privilege(current_user, object, privileges);
+CREATE FUNCTION has_column_privilege(grantee, object, name_or_number, privileges) AS
+  has_named_privilege(grantee, object, privileges, '.' || quote_ident(name_or_number::text));
+CREATE FUNCTION has_column_privilege(object, name_or_number, privileges) AS
+  has_column_privilege(current_user, object, name_or_number, privileges);
+CREATE FUNCTION has_named_privilege(grantee, object, privileges, column_suffix) AS
+  has_relation_privilege(resolve_role_name(grantee), object::text, get_listed_oid(object::text),
+    parse_table_privileges(privileges), column_suffix);
+CREATE FUNCTION has_relation_privilege(role_name, class_name, class_oid, privileges, column_suffix) AS
   CASE WHEN class_name IS NULL OR privileges IS NULL OR check_role_exists(is_role(role_name, '%'), role_name) IS NULL
       OR NOT array_contains((SELECT array_agg(table_oid) FROM system.relations), class_oid) THEN NULL
     WHEN is_role(role_name, 'admin') THEN true
     WHEN array_contains(privileges, 'SELECT')
       AND (is_role(role_name, 'read_only') OR class_oid IS NULL AND is_catalog_name(class_name)) THEN true
-    WHEN check_grants_visible(role_name = current_user OR is_role(current_user, 'admin')
+    WHEN check_grants_visible(array_contains(list_effective_roles(current_user), role_name) OR is_role(current_user, 'admin')
         OR is_role(current_user, 'read_only') AND privileges = ARRAY['SELECT'], role_name)
-      THEN format_grant_keys(privileges,
-          quote_ident(role_name) || ' ' || coalesce(class_oid::text, qualify_relation_name(class_name)))
-        && list_grant_keys() END;
--- A key has the privilege, the user, and the relation's identifier or, without one, its name.
+      THEN has_grant(role_name, privileges, class_oid::text)
+        OR has_grant(role_name, privileges, class_oid::text || column_suffix) END;
+CREATE FUNCTION has_grant(role_name, privileges, object_key) AS
+  coalesce(format_grant_keys(privileges, list_effective_roles(role_name), object_key) && list_grant_keys(), false);
+-- A key has the privilege, the object's OID and the grantee. The OID of a column grant has a suffix.
 CREATE FUNCTION list_grant_keys() AS
-  (SELECT coalesce(array_agg(privilege || ' ' || quote_ident(user_name) || ' '
-     || coalesce(table_oid::text, 'public.' || grants.table_name)), '{}')
-   FROM (SELECT user_name, table_name, 'SELECT' AS privilege FROM system.grants
-         UNION ALL SELECT user_name, table_name, privilege FROM system.write_grants) AS grants
-     LEFT JOIN system.relations ON schema_name = 'public' AND relations.table_name = grants.table_name);
-CREATE FUNCTION has_table_privilege(object, privilege) AS has_table_privilege(current_user, object, privilege);
-CREATE FUNCTION has_any_column_privilege(role, object, privilege) AS has_table_privilege(role, object, privilege);
-CREATE FUNCTION has_schema_privilege(object, privilege) AS
+  (SELECT coalesce(array_agg(privilege || ' ' || object_oid::text || suffix || ' ' || grantee_name), '{}')
+   FROM (SELECT privilege, object_oid, grantee_name, unnest(CASE WHEN grants.column_name IS NULL THEN ARRAY['']
+           ELSE ARRAY['.*', '.' || quote_ident(grants.column_name), '.' || quote_ident(ordinal_position::text)] END) AS suffix
+         FROM system.privileges AS grants
+           LEFT JOIN system.columns ON table_oid = object_oid AND columns.column_name = grants.column_name) AS keys);
+CREATE FUNCTION has_schema_privilege(grantee, object, privileges) AS
+  has_namespace_privilege(resolve_role_name(grantee), object::text,
+    coalesce(element_at((SELECT array_agg(schema_oid::bigint ORDER BY schema_oid) FROM system.schemas),
+      array_position((SELECT array_agg(schema_name ORDER BY schema_oid) FROM system.schemas), object::text)),
+      try_cast(object::text AS bigint)),
+    parse_schema_privileges(privileges));
+CREATE FUNCTION has_schema_privilege(object, privileges) AS has_schema_privilege(current_user, object, privileges);
+-- Every user may use public and the system schemas, whose OIDs are below 16384.
+CREATE FUNCTION has_namespace_privilege(role_name, namespace_name, namespace_oid, privileges) AS
+  CASE WHEN privileges IS NULL OR check_role_exists(is_role(role_name, '%'), role_name) IS NULL
+      OR check_schema_exists(namespace_oid IS NOT NULL OR is_role(current_user, 'restricted'), namespace_name) IS NULL THEN NULL
+    WHEN is_role(role_name, 'admin') THEN true
+    WHEN array_contains(privileges, 'USAGE') AND (namespace_oid < 16384 OR is_role(role_name, 'read_only')) THEN true
+    WHEN check_grants_visible(array_contains(list_effective_roles(current_user), role_name)
+        OR NOT is_role(current_user, 'restricted'), role_name)
+      THEN has_grant(role_name, privileges, namespace_oid::text) END;
+CREATE FUNCTION has_database_privilege(object, privilege) AS
   privilege ~* 'usage|connect' OR privilege ~* 'create' AND current_setting('is_superuser') = 'on';
-CREATE FUNCTION has_schema_privilege(role, object, privilege) AS privilege ~* 'usage';
-CREATE FUNCTION has_database_privilege(object, privilege) AS has_schema_privilege(object, privilege);
 
 -- There are no comments, defaults, indexes, constraints, sequences or stored functions.
 CREATE FUNCTION obj_description(object_oid) AS NULL::text;
@@ -283,7 +325,8 @@ CREATE FUNCTION pg_get_constraintdef(constraint_oid) AS NULL::text;
 CREATE FUNCTION pg_get_constraintdef(constraint_oid, is_pretty) AS NULL::text;
 CREATE FUNCTION pg_get_viewdef(class) AS
   (SELECT definition FROM system.relations
-   WHERE schema_name = 'public' AND class::text IN (table_oid::text, quote_ident(table_name), 'public.' || quote_ident(table_name)));
+   WHERE class::text IN (table_oid::text, CASE WHEN is_visible THEN quote_ident(table_name) END,
+     quote_ident(schema_name) || '.' || quote_ident(table_name)));
 CREATE FUNCTION pg_get_viewdef(class, is_pretty) AS pg_get_viewdef(class);
 CREATE FUNCTION pg_get_partkeydef(class_oid) AS NULL::text;
 CREATE FUNCTION pg_get_serial_sequence(table_name, column_name) AS NULL::text;

@@ -1,0 +1,147 @@
+package io.loglake.sql;
+
+import io.loglake.catalog.TableOptions;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.RelationName;
+import io.loglake.sql.SchemaDirectory.Schema;
+import io.loglake.sql.binder.RelationId;
+import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.Command.SchemaPrivilege;
+import java.util.List;
+import java.util.Map;
+
+/** Authorizes the DDL statement called {@code statementName}. */
+record DefinitionAuthorizer(Privileges privileges, String statementName) {
+  /** These select the Kafka records that a table reads. */
+  private static final List<String> ADMINISTRATOR_OPTIONS =
+      List.of(TableOptions.KAFKA_TOPIC, TableOptions.KAFKA_START);
+
+  static void checkAdministrator(UserAccount user, String operation) {
+    if (!user.isAdmin()) {
+      throw createPermissionError(user, operation, "");
+    }
+  }
+
+  /** An object that does not exist needs no privilege, because the statement fails or skips it. */
+  void authorizeCommand(Command.Definition command) {
+    switch (command) {
+      case Command.CreateTable create -> {
+        checkNewRelation(create.relationName());
+        checkOptions(create.options());
+      }
+      case Command.CreateView create -> {
+        checkNewRelation(create.relationName());
+        if (create.replaces()) {
+          checkRelationOwner(create.name());
+        }
+      }
+      case Command.AlterTable alter -> authorizeAlter(alter);
+      case Command.DropTable drop -> checkDrop(drop.name());
+      case Command.DropViews drop -> drop.names().forEach(this::checkDrop);
+      case Command.DropSchemas drop ->
+          drop.names()
+              .forEach(
+                  name ->
+                      SchemaDirectory.findSchema(privileges.getCatalog(), name)
+                          .ifPresent(this::checkSchemaOwner));
+      // GrantExecutor checks the owner of each object that it resolves.
+      case Command.ChangeGrants _, Command.ChangeSchemaGrants _ -> {}
+      case Command.DefineUser define when changesOwnPassword(define) -> {}
+      case Command.DefineUser _,
+          Command.CreateRole _,
+          Command.DropUser _,
+          Command.ChangeMemberships _,
+          Command.CreateSchema _,
+          Command.SetSchemaOwner _,
+          Command.ReassignOwned _ ->
+          checkAdministrator(privileges.getUser(), statementName);
+    }
+  }
+
+  void checkNewRelation(RelationName name) {
+    privileges.checkSchemaPrivilege(
+        SchemaPrivilege.CREATE,
+        SchemaDirectory.checkNewRelationName(privileges.getCatalog(), name));
+    // Such a relation would take precedence over pg_catalog in the queries of other users.
+    if (name.name().startsWith("pg_")) {
+      checkAdministrator(privileges.getUser(), "a name that starts with pg_");
+    }
+  }
+
+  void checkRelationOwner(RelationId relation, String name) {
+    checkOwner(privileges.ownsRelation(relation), relation.getKindName() + " " + name);
+  }
+
+  private void checkRelationOwner(String name) {
+    privileges
+        .getCatalog()
+        .findRelation(name)
+        .ifPresent(relation -> checkRelationOwner(relation, name));
+  }
+
+  void checkSchemaOwner(Schema schema) {
+    checkOwner(privileges.hasRole(schema.ownerName()), "schema " + schema.name());
+  }
+
+  private void authorizeAlter(Command.AlterTable alter) {
+    checkRelationOwner(alter.tableName());
+    switch (alter) {
+      case Command.ResumeIngest _ -> checkAdministrator(privileges.getUser(), "RESUME INGEST");
+      case Command.SetTableOptions set -> checkOptions(set.options());
+      case Command.RenameTable rename -> checkNewRelation(rename.newRelationName());
+      case Command.SetRelationOwner set when !privileges.getUser().isAdmin() -> {
+        CatalogReader catalog = privileges.getCatalog();
+        UserAccount owner = UserDirectory.getRole(catalog, set.ownerName());
+        if (!privileges.hasRole(owner.name())) {
+          throw createPermissionError(
+              privileges.getUser(), "OWNER TO", " or membership in role " + owner.name());
+        }
+        new Privileges(catalog, owner)
+            .checkSchemaPrivilege(
+                SchemaPrivilege.CREATE,
+                SchemaDirectory.getContainingSchema(catalog, set.tableName()));
+      }
+      default -> {}
+    }
+  }
+
+  /** The owner of a schema may drop every relation in it. */
+  private void checkDrop(String name) {
+    if (!privileges.hasRole(
+        SchemaDirectory.getContainingSchema(privileges.getCatalog(), name).ownerName())) {
+      checkRelationOwner(name);
+    }
+  }
+
+  private void checkOptions(Map<String, String> options) {
+    ADMINISTRATOR_OPTIONS.stream()
+        .filter(options::containsKey)
+        .forEach(key -> checkAdministrator(privileges.getUser(), "the table option " + key));
+  }
+
+  private void checkOwner(boolean isOwner, String objectDescription) {
+    if (!isOwner) {
+      throw createPermissionError(
+          privileges.getUser(), statementName, " or ownership of " + objectDescription);
+    }
+  }
+
+  private boolean changesOwnPassword(Command.DefineUser change) {
+    return !change.isNew()
+        && change.name().equals(privileges.getUserName())
+        && change.isAdmin() == null
+        && change.isRestricted() == null
+        && change.maxConcurrentQueries() == null
+        && change.timeLimitMillis() == null
+        && change.memoryLimitBytes() == null;
+  }
+
+  private static LogLakeException createPermissionError(
+      UserAccount user, String operation, String alternative) {
+    return new LogLakeException(
+        ErrorCode.INSUFFICIENT_PRIVILEGE,
+        "permission denied: user \"%s\" has the role %s, and %s requires the role admin%s"
+            .formatted(user.name(), user.getRoleName(), operation, alternative));
+  }
+}

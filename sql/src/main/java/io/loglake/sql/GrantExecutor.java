@@ -1,0 +1,239 @@
+package io.loglake.sql;
+
+import com.google.common.collect.Sets;
+import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.TableDefinitions;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.sql.Grants.ColumnGrant;
+import io.loglake.sql.SchemaDirectory.Schema;
+import io.loglake.sql.binder.RelationId;
+import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.TableReference;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Adds one GRANT or REVOKE to a batch. */
+final class GrantExecutor {
+  private final DefinitionBatch batch;
+  private final CatalogReader catalog;
+  private final DefinitionAuthorizer authorizer;
+  private final Consumer<String> noticeConsumer;
+  private final Command.GrantOrRevoke statement;
+
+  GrantExecutor(
+      DefinitionBatch batch,
+      Command.GrantOrRevoke statement,
+      DefinitionAuthorizer authorizer,
+      Consumer<String> noticeConsumer) {
+    this.batch = batch;
+    this.statement = statement;
+    this.authorizer = authorizer;
+    this.noticeConsumer = noticeConsumer;
+    catalog = CatalogReader.of(batch);
+  }
+
+  void executeStatement() {
+    switch (statement) {
+      case Command.ChangeGrants command -> changeRelationGrants(command);
+      case Command.ChangeSchemaGrants command -> changeSchemaGrants(command);
+      case Command.ChangeMemberships command -> changeMemberships(command);
+    }
+  }
+
+  private void changeMemberships(Command.ChangeMemberships command) {
+    for (String roleName : command.roleNames()) {
+      UserAccount role = UserDirectory.getRole(catalog, roleName);
+      // A member could replace a user's view, which reads with that user's privileges.
+      if (role.canLogIn()) {
+        throw new LogLakeException(
+            ErrorCode.FEATURE_NOT_SUPPORTED,
+            "membership in user \"%s\" is not supported: use CREATE ROLE, or ALTER USER ... ROLE"
+                .formatted(roleName));
+      }
+      Privileges rolePrivileges = new Privileges(catalog, role);
+      for (String name : command.granteeNames()) {
+        if (command.isGrant() && rolePrivileges.hasRole(name)) {
+          throw new LogLakeException(
+              ErrorCode.INVALID_GRANT_OPERATION,
+              "role \"%s\" is a member of role \"%s\"".formatted(roleName, name));
+        }
+        UserAccount member = UserDirectory.getRole(catalog, name);
+        putAccount(
+            member.withRoleNames(applyChange(member.roleNames(), Set.of(roleName), _ -> true)));
+        if (command.isGrant() && !member.isRestricted()) {
+          reportUnrestrictedUser(member);
+        }
+      }
+    }
+  }
+
+  private void changeSchemaGrants(Command.ChangeSchemaGrants command) {
+    Set<SchemaGrant> named = new HashSet<>();
+    for (String name : command.schemaNames()) {
+      Schema schema = SchemaDirectory.getSchema(catalog, name);
+      authorizer.checkSchemaOwner(schema);
+      command
+          .privileges()
+          .forEach(privilege -> named.add(new SchemaGrant(privilege, schema.schemaId())));
+    }
+    Set<Long> schemaIds = listSchemaIds(catalog);
+    for (String name : command.granteeNames()) {
+      UserAccount account = UserDirectory.getRole(catalog, name);
+      if (!account.isRestricted() && command.privileges().contains(Command.SchemaPrivilege.USAGE)) {
+        reportUnrestrictedUser(account);
+      }
+      putAccount(
+          account.withSchemaGrants(
+              applyChange(
+                  account.schemaGrants(), named, grant -> schemaIds.contains(grant.schemaId()))));
+    }
+  }
+
+  private void changeRelationGrants(Command.ChangeGrants command) {
+    List<String> names = new ArrayList<>(command.relationNames());
+    for (String schemaName : command.schemaNames()) {
+      Schema schema = SchemaDirectory.getSchema(catalog, schemaName);
+      authorizer.privileges().checkSchemaPrivilege(Command.SchemaPrivilege.USAGE, schema);
+      names.addAll(SchemaDirectory.listRelationNames(batch, schema));
+    }
+    Set<RelationId> relations = new HashSet<>();
+    Set<ColumnGrant> columns = new HashSet<>();
+    Set<WriteGrant> writes = new HashSet<>();
+    for (String name : names) {
+      RelationId relation =
+          catalog
+              .findRelation(name)
+              .orElseThrow(new TableReference(null, name)::createUndefinedError);
+      // The error must not disclose a name that the statement does not contain.
+      authorizer.checkRelationOwner(relation, command.schemaNames().isEmpty() ? name : "*");
+      if (command.includesSelect()) {
+        relations.add(relation);
+      }
+      for (String columnName : command.columnNames()) {
+        columns.add(new ColumnGrant(relation, getFieldId(name, columnName)));
+      }
+      if (!relation.isView()) {
+        command
+            .writePrivileges()
+            .forEach(privilege -> writes.add(new WriteGrant(privilege, relation.id())));
+      }
+    }
+    Set<RelationId> existing = ViewSchema.listRelationIds(batch);
+    for (String name : command.granteeNames()) {
+      UserAccount account = UserDirectory.getRole(catalog, name);
+      if (account.isAdmin() && !command.isGrant()) {
+        throw new LogLakeException(
+            ErrorCode.INVALID_PARAMETER_VALUE,
+            "user \"%s\" is an administrator and has every privilege: change its role first"
+                .formatted(name));
+      }
+      if (command.includesSelect() || !command.columnNames().isEmpty()) {
+        account = changeSelectGrants(account, Grants.of(relations, columns), existing);
+      }
+      putAccount(
+          account.withWriteGrants(
+              applyChange(
+                  account.writeGrants(),
+                  writes,
+                  grant -> existing.contains(RelationId.ofTable(grant.tableId())))));
+    }
+  }
+
+  private UserAccount changeSelectGrants(UserAccount user, Grants named, Set<RelationId> existing) {
+    if (!user.isRestricted() && statement.isGrant()) {
+      reportUnrestrictedUser(user);
+      return user;
+    }
+    UserAccount account = user.isRestricted() ? user : restrictUser(user, named, existing);
+    Grants current = Objects.requireNonNull(account.grants());
+    return account.withGrants(
+        Grants.of(
+            applyChange(current.listRelations(), named.listRelations(), existing::contains),
+            // As in PostgreSQL, REVOKE on a relation also revokes the grants on its columns.
+            applyChange(
+                current.columns(),
+                named.columns(),
+                grant ->
+                    existing.contains(grant.relation())
+                        && (statement.isGrant() || !named.containsRelation(grant.relation())))));
+  }
+
+  /**
+   * The first REVOKE restricts a read_only user to the schemas and tables that exist. It leaves no
+   * view, because a view would keep a table readable after a later REVOKE.
+   */
+  private UserAccount restrictUser(UserAccount user, Grants revoked, Set<RelationId> existing) {
+    if (!revoked.columns().isEmpty() || !authorizer.privileges().getUser().isAdmin()) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_GRANT_OPERATION,
+          "user \"%s\" has the role read_only and reads every table: an administrator must change its role to restricted first"
+              .formatted(user.name()));
+    }
+    noticeConsumer.accept(
+        "user \"%s\" now has the role restricted: all views and new tables need GRANT SELECT"
+            .formatted(user.name()));
+    Set<SchemaGrant> schemaGrants = new HashSet<>(user.schemaGrants());
+    listSchemaIds(catalog)
+        .forEach(id -> schemaGrants.add(new SchemaGrant(Command.SchemaPrivilege.USAGE, id)));
+    return user.withSchemaGrants(schemaGrants)
+        .withGrants(Grants.of(Sets.filter(existing, relation -> !relation.isView()), Set.of()));
+  }
+
+  private void putAccount(UserAccount account) {
+    UserDirectory.putAccount(batch, account, statement.isGrant());
+  }
+
+  private void reportUnrestrictedUser(UserAccount user) {
+    noticeConsumer.accept(
+        "user \"%s\" has the role %s and reads every table; grants apply to ROLE restricted"
+            .formatted(user.name(), user.getRoleName()));
+  }
+
+  /** Adds or removes {@code named}. {@code isValid} discards the grants on dropped objects. */
+  private <T> Set<T> applyChange(Set<T> current, Set<T> named, Predicate<T> isValid) {
+    return (statement.isGrant() ? Sets.union(current, named) : Sets.difference(current, named))
+        .stream().filter(isValid).collect(Collectors.toSet());
+  }
+
+  private int getFieldId(String relationName, String columnName) {
+    if (catalog.findTable(relationName).orElse(null) instanceof TableDefinition table) {
+      return TableDefinitions.getDeclaredColumn(table, columnName).fieldId();
+    }
+    return ViewDirectory.findView(catalog, relationName).orElseThrow().columns().stream()
+        .filter(column -> column.name().equals(columnName))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new LogLakeException(
+                    ErrorCode.UNDEFINED_COLUMN,
+                    "column \"%s\" of view \"%s\" does not exist"
+                        .formatted(columnName, relationName)))
+        .fieldId();
+  }
+
+  /** Returns whether {@code role} has a grant on an object that exists. */
+  static boolean hasGrants(DefinitionBatch batch, UserAccount role) {
+    Grants grants = Objects.requireNonNullElse(role.grants(), Grants.NONE);
+    Set<RelationId> relations = new HashSet<>(grants.listRelations());
+    grants.columns().forEach(grant -> relations.add(grant.relation()));
+    role.writeGrants().forEach(grant -> relations.add(RelationId.ofTable(grant.tableId())));
+    return ViewSchema.listRelationIds(batch).stream().anyMatch(relations::contains)
+        || role.schemaGrants().stream()
+            .map(SchemaGrant::schemaId)
+            .anyMatch(listSchemaIds(CatalogReader.of(batch))::contains);
+  }
+
+  private static Set<Long> listSchemaIds(CatalogReader catalog) {
+    return SchemaDirectory.listSchemas(catalog).stream()
+        .map(Schema::schemaId)
+        .collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,262 @@
+package io.loglake.sql;
+
+import static io.loglake.sql.SystemSchema.createRow;
+
+import io.loglake.core.table.RelationName;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSnapshot;
+import io.loglake.sql.SchemaDirectory.Schema;
+import io.loglake.sql.SystemSchema.Dependency;
+import io.loglake.sql.binder.RelationId;
+import io.loglake.sql.binder.ViewDefinition;
+import io.loglake.sql.binder.ViewDefinition.ViewColumn;
+import io.loglake.sql.parser.Command.SchemaPrivilege;
+import io.loglake.sql.parser.Command.WritePrivilege;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The system tables that describe schemas, roles and grants. */
+final class PrivilegeTables {
+  /** Above the OIDs of tables, and below those of views. */
+  private static final long SCHEMA_OID_BASE = 2_010_000_000L;
+
+  private static final Map<String, Long> FIXED_SCHEMA_OIDS =
+      Map.of("pg_catalog", 11L, "public", 2200L, "system", 12_000L, "information_schema", 13_000L);
+  private static final long ADMIN_OID = 10;
+  private static final String SELECT = "SELECT";
+
+  private record ListedRelation(RelationId id, String catalogName, List<ViewColumn> columns) {}
+
+  /** A null {@code columnName} stands for the whole relation. */
+  private record RelationGrant(
+      String granteeName, ListedRelation relation, @Nullable String columnName, String privilege) {}
+
+  private PrivilegeTables() {}
+
+  static void defineGrantTables(SystemSchema systemSchema) {
+    systemSchema.defineTable(
+        "write_grants",
+        "user_name text, table_name text, privilege text",
+        Dependency.DEFINITIONS,
+        environment ->
+            streamRelationGrants(environment, listRelations(environment))
+                .filter(grant -> !grant.privilege().equals(SELECT))
+                .map(
+                    grant ->
+                        createRow(
+                            grant.granteeName(),
+                            grant.relation().catalogName(),
+                            grant.privilege())));
+    systemSchema.defineTable(
+        "grants",
+        "user_name text, table_name text, table_oid oid",
+        Dependency.DEFINITIONS,
+        environment ->
+            streamRelationGrants(environment, listRelations(environment))
+                .filter(grant -> grant.privilege().equals(SELECT) && grant.columnName() == null)
+                .map(
+                    grant ->
+                        createRow(
+                            grant.granteeName(),
+                            grant.relation().catalogName(),
+                            CatalogTables.computeOid(grant.relation().id()))));
+  }
+
+  static void defineRoleTables(SystemSchema systemSchema) {
+    systemSchema.defineTable(
+        "schemas",
+        "schema_name text, schema_oid oid, owner_name text, owner_oid oid",
+        Dependency.DEFINITIONS,
+        PrivilegeTables::streamSchemaRows);
+    systemSchema.defineTable(
+        "roles",
+        "name text, role_oid oid, kind text, can_login bool, member_of text[], effective_roles text[]",
+        Dependency.DEFINITIONS,
+        PrivilegeTables::streamRoleRows);
+    systemSchema.defineTable(
+        "privileges",
+        "grantee_name text, object_oid oid, schema_name text, table_name text, column_name text, privilege text",
+        Dependency.DEFINITIONS,
+        environment ->
+            Stream.concat(
+                streamSchemaPrivilegeRows(environment), streamRelationPrivilegeRows(environment)));
+  }
+
+  /** The OIDs are consecutive, so they change when a user or role is created or dropped. */
+  static Map<String, Long> computeRoleOids(CatalogReader catalog) {
+    Map<String, Long> oidsByName = new LinkedHashMap<>();
+    UserDirectory.listAccounts(catalog)
+        .forEach(account -> oidsByName.put(account.name(), ADMIN_OID + oidsByName.size()));
+    return oidsByName;
+  }
+
+  static long computeSchemaOid(CatalogReader catalog, String name) {
+    return FIXED_SCHEMA_OIDS.get(name) instanceof Long oid
+        ? oid
+        : SCHEMA_OID_BASE + SchemaDirectory.getSchema(catalog, name).schemaId();
+  }
+
+  private static Stream<List<@Nullable Object>> streamRoleRows(StatementEnvironment environment) {
+    CatalogReader catalog = environment.getPrivileges().getCatalog();
+    Map<String, Long> roleOids = computeRoleOids(catalog);
+    return environment.listAccounts().stream()
+        .map(
+            account ->
+                createRow(
+                    account.name(),
+                    roleOids.get(account.name()),
+                    account.getRoleName(),
+                    account.canLogIn(),
+                    account.roleNames().stream().sorted().toList(),
+                    List.copyOf(new Privileges(catalog, account).listRoleNames())));
+  }
+
+  private static Stream<List<@Nullable Object>> streamSchemaRows(StatementEnvironment environment) {
+    environment.recordReadableRelationListing();
+    Privileges viewer = environment.getPrivileges();
+    Map<String, Long> roleOids = computeRoleOids(viewer.getCatalog());
+    return Stream.concat(
+            streamListedSchemas(viewer),
+            SchemaDirectory.SYSTEM_NAMES.stream()
+                .sorted()
+                .map(name -> new Schema(0, name, UserDirectory.ADMIN_NAME)))
+        .map(
+            schema ->
+                createRow(
+                    schema.name(),
+                    computeSchemaOid(viewer.getCatalog(), schema.name()),
+                    schema.ownerName(),
+                    roleOids.get(schema.ownerName())));
+  }
+
+  private static Stream<Schema> streamListedSchemas(Privileges viewer) {
+    return SchemaDirectory.listSchemas(viewer.getCatalog()).stream()
+        .filter(
+            schema ->
+                Stream.of(SchemaPrivilege.values())
+                    .anyMatch(privilege -> viewer.hasSchemaPrivilege(privilege, schema)));
+  }
+
+  private static Stream<List<@Nullable Object>> streamSchemaPrivilegeRows(
+      StatementEnvironment environment) {
+    Privileges viewer = environment.getPrivileges();
+    Map<Long, Schema> schemasById =
+        streamListedSchemas(viewer)
+            .collect(Collectors.toMap(Schema::schemaId, Function.identity()));
+    List<Map.Entry<String, SchemaGrant>> grants = new ArrayList<>();
+    for (Schema schema : schemasById.values()) {
+      for (SchemaPrivilege privilege : SchemaPrivilege.values()) {
+        grants.add(Map.entry(schema.ownerName(), new SchemaGrant(privilege, schema.schemaId())));
+      }
+    }
+    for (UserAccount account : environment.listAccounts()) {
+      account.schemaGrants().forEach(grant -> grants.add(Map.entry(account.name(), grant)));
+    }
+    return grants.stream()
+        .distinct()
+        .filter(entry -> !viewer.isRestricted() || viewer.hasRole(entry.getKey()))
+        .flatMap(
+            entry ->
+                Stream.ofNullable(schemasById.get(entry.getValue().schemaId()))
+                    .map(
+                        schema ->
+                            createRow(
+                                entry.getKey(),
+                                computeSchemaOid(viewer.getCatalog(), schema.name()),
+                                schema.name(),
+                                null,
+                                null,
+                                entry.getValue().privilege().name())));
+  }
+
+  private static Stream<List<@Nullable Object>> streamRelationPrivilegeRows(
+      StatementEnvironment environment) {
+    Privileges viewer = environment.getPrivileges();
+    Map<RelationId, ListedRelation> relations = listRelations(environment);
+    return Stream.concat(
+            relations.values().stream().flatMap(relation -> streamOwnerGrants(viewer, relation)),
+            streamRelationGrants(environment, relations))
+        .map(
+            grant -> {
+              RelationName name = viewer.parseCatalogName(grant.relation().catalogName());
+              return createRow(
+                  grant.granteeName(),
+                  CatalogTables.computeOid(grant.relation().id()),
+                  name.schemaName(),
+                  name.name(),
+                  grant.columnName(),
+                  grant.privilege());
+            });
+  }
+
+  private static Stream<RelationGrant> streamOwnerGrants(
+      Privileges viewer, ListedRelation relation) {
+    String ownerName = Ownership.getOwnerName(viewer.getCatalog(), relation.id());
+    return Stream.concat(
+            Stream.of(SELECT),
+            Stream.of(WritePrivilege.values()).filter(_ -> !relation.id().isView()).map(Enum::name))
+        .map(privilege -> new RelationGrant(ownerName, relation, null, privilege))
+        .filter(grant -> canSeeGrant(viewer, grant));
+  }
+
+  private static Stream<RelationGrant> streamRelationGrants(
+      StatementEnvironment environment, Map<RelationId, ListedRelation> relations) {
+    Privileges viewer = environment.getPrivileges();
+    return environment.listAccounts().stream()
+        .filter(account -> !viewer.isRestricted() || viewer.hasRole(account.name()))
+        .flatMap(account -> listRelationGrants(account, relations).stream())
+        .filter(grant -> canSeeGrant(viewer, grant));
+  }
+
+  /** A user sees the grants of its roles. A read_only user also sees every SELECT grant. */
+  private static boolean canSeeGrant(Privileges viewer, RelationGrant grant) {
+    return viewer.hasRole(grant.granteeName())
+        || !viewer.isRestricted() && grant.privilege().equals(SELECT);
+  }
+
+  private static List<RelationGrant> listRelationGrants(
+      UserAccount account, Map<RelationId, ListedRelation> relations) {
+    List<RelationGrant> result = new ArrayList<>();
+    Grants grants = account.isRestricted() ? Objects.requireNonNull(account.grants()) : Grants.NONE;
+    for (RelationId id : grants.listRelations()) {
+      if (relations.get(id) instanceof ListedRelation relation) {
+        result.add(new RelationGrant(account.name(), relation, null, SELECT));
+      }
+    }
+    for (Grants.ColumnGrant grant : grants.columns()) {
+      if (relations.get(grant.relation()) instanceof ListedRelation relation) {
+        relation.columns().stream()
+            .filter(column -> column.fieldId() == grant.fieldId())
+            .map(column -> new RelationGrant(account.name(), relation, column.name(), SELECT))
+            .forEach(result::add);
+      }
+    }
+    for (WriteGrant grant : account.writeGrants()) {
+      if (relations.get(RelationId.ofTable(grant.tableId())) instanceof ListedRelation relation) {
+        result.add(new RelationGrant(account.name(), relation, null, grant.privilege().name()));
+      }
+    }
+    return result;
+  }
+
+  private static Map<RelationId, ListedRelation> listRelations(StatementEnvironment environment) {
+    Map<RelationId, ListedRelation> relations = new LinkedHashMap<>();
+    for (TableSnapshot snapshot : environment.listAccessibleTables()) {
+      TableDefinition table = snapshot.getDefinition();
+      RelationId id = RelationId.ofTable(table.tableId());
+      relations.put(id, new ListedRelation(id, table.name(), ViewColumn.listColumns(table)));
+    }
+    for (ViewDefinition view : environment.listAccessibleViews()) {
+      RelationId id = RelationId.ofView(view.viewId());
+      relations.put(id, new ListedRelation(id, view.name(), view.columns()));
+    }
+    return relations;
+  }
+}

@@ -1,0 +1,124 @@
+package io.loglake.sql;
+
+import com.google.common.base.Ascii;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
+import io.loglake.core.table.RelationName;
+import io.loglake.sql.parser.Command.SchemaPrivilege;
+import io.loglake.sql.parser.NameResolver;
+import io.loglake.sql.parser.TableReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Resolves names by a value of {@code search_path} and one user's privileges on schemas. */
+final class SearchPath implements NameResolver {
+  private static final Pattern LIST_ITEM =
+      Pattern.compile(
+          "\\s*+(?:\"((?:[^\"]++|\"\")*+)\"|([^\\s,\"][^\\s,]*+))\\s*+(?:,(?!\\z)|\\z)");
+
+  private final Privileges privileges;
+  private final CatalogReader catalog;
+  private final Predicate<String> existsInSnapshot;
+  private final List<String> schemaNames;
+
+  SearchPath(Privileges privileges, String setting) {
+    this(privileges, setting, _ -> false);
+  }
+
+  /** {@code existsInSnapshot} finds, by catalog name, the tables of an earlier snapshot. */
+  SearchPath(Privileges privileges, String setting, Predicate<String> existsInSnapshot) {
+    this.privileges = privileges;
+    this.existsInSnapshot = existsInSnapshot;
+    catalog = privileges.getCatalog();
+    schemaNames =
+        parseSetting(setting).stream()
+            .map(name -> name.equals("$user") ? privileges.getUserName() : name)
+            .distinct()
+            .filter(this::isUsableSchema)
+            .toList();
+  }
+
+  /** Returns the names in {@code setting}, or throws {@code INVALID_PARAMETER_VALUE}. */
+  static List<String> parseSetting(String setting) {
+    List<String> names = new ArrayList<>();
+    String text = setting.strip();
+    Matcher matcher = LIST_ITEM.matcher(text);
+    for (int start = 0; start < text.length(); start = matcher.end()) {
+      if (!matcher.region(start, text.length()).lookingAt()) {
+        throw new LogLakeException(
+            ErrorCode.INVALID_PARAMETER_VALUE,
+            "invalid list syntax for parameter \"search_path\": value=" + setting);
+      }
+      names.add(
+          matcher.group(1) == null
+              ? Ascii.toLowerCase(matcher.group(2))
+              : matcher.group(1).replace("\"\"", "\""));
+    }
+    return names;
+  }
+
+  @Override
+  public List<String> listSchemaNames() {
+    return schemaNames;
+  }
+
+  @Override
+  public Optional<RelationName> findName(TableReference reference) {
+    if (reference.schemaName() instanceof String schemaName) {
+      SchemaDirectory.findSchema(catalog, schemaName)
+          .ifPresent(schema -> privileges.checkSchemaPrivilege(SchemaPrivilege.USAGE, schema));
+      return Optional.of(new RelationName(schemaName, reference.name())).filter(this::isValidName);
+    }
+    List<RelationName> candidates =
+        schemaNames.stream()
+            .map(schemaName -> new RelationName(schemaName, reference.name()))
+            .filter(this::isValidName)
+            .toList();
+    return candidates.stream()
+        .filter(
+            name ->
+                catalog.findRelation(name.toCatalogName()).isPresent()
+                    || existsInSnapshot.test(name.toCatalogName()))
+        .findFirst()
+        .or(() -> candidates.stream().findFirst());
+  }
+
+  @Override
+  public RelationName resolveName(TableReference reference) {
+    if (reference.schemaName() instanceof String schemaName) {
+      SchemaDirectory.getSchema(catalog, schemaName);
+    }
+    return findName(reference).orElseThrow(reference::createUndefinedError);
+  }
+
+  @Override
+  public RelationName resolveNewName(TableReference reference) {
+    return Optional.ofNullable(reference.schemaName())
+        .or(() -> schemaNames.stream().filter(this::hasSchema).findFirst())
+        .map(schemaName -> new RelationName(schemaName, reference.name()))
+        .orElseThrow(
+            () ->
+                new LogLakeException(
+                    ErrorCode.UNDEFINED_SCHEMA,
+                    "search_path has no usable schema in which to create " + reference.name()));
+  }
+
+  private boolean isValidName(RelationName name) {
+    return name.isValid(this::hasSchema);
+  }
+
+  private boolean hasSchema(String name) {
+    return SchemaDirectory.findSchema(catalog, name).isPresent();
+  }
+
+  private boolean isUsableSchema(String name) {
+    return SchemaDirectory.SYSTEM_NAMES.contains(name)
+        || SchemaDirectory.findSchema(catalog, name)
+            .filter(schema -> privileges.hasSchemaPrivilege(SchemaPrivilege.USAGE, schema))
+            .isPresent();
+  }
+}

@@ -1,0 +1,50 @@
+package io.loglake.sql.parser;
+
+import io.loglake.core.table.RelationName;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Assigns schemas to the names of a statement. A schema without USAGE is an error. */
+public interface NameResolver {
+  /** For checking syntax: assumes that every schema exists and that the search path is public. */
+  NameResolver SYNTAX_ONLY =
+      new NameResolver() {
+        @Override
+        public List<String> listSchemaNames() {
+          return List.of(RelationName.PUBLIC_SCHEMA);
+        }
+
+        @Override
+        public Optional<RelationName> findName(TableReference reference) {
+          return Optional.of(resolveName(reference));
+        }
+
+        @Override
+        public RelationName resolveName(TableReference reference) {
+          return new RelationName(
+              Objects.requireNonNullElse(reference.schemaName(), RelationName.PUBLIC_SCHEMA),
+              reference.name());
+        }
+
+        @Override
+        public RelationName resolveNewName(TableReference reference) {
+          return resolveName(reference);
+        }
+      };
+
+  /** Returns the schemas of the search path that exist and that the user may use. */
+  List<String> listSchemaNames();
+
+  /**
+   * Returns the only name that a stored relation with this reference can have, or nothing if there
+   * can be none. The relation need not exist.
+   */
+  Optional<RelationName> findName(TableReference reference);
+
+  /** As {@link #findName}, but throws instead of returning nothing. */
+  RelationName resolveName(TableReference reference);
+
+  /** Returns the name of the relation that a statement creates. */
+  RelationName resolveNewName(TableReference reference);
+}
