@@ -2,6 +2,7 @@ package io.loglake.ingest;
 
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.SingleStartOverride;
+import io.loglake.ingest.registry.RegistrySettings;
 import java.time.Duration;
 import java.util.List;
 
@@ -69,20 +70,6 @@ public final class IngestSettings {
               "2m",
               "Time for which records stay in a topic that LogLake created after a catalog backup covers them.")
           .requireRange("0s", "36500d");
-  public static final Setting<String> SCHEMA_REGISTRY_URL =
-      new Setting<>(
-          "schema_registry.url",
-          "",
-          IngestSettings::validateRegistryUrl,
-          "`http` or `https` URL of a schema registry with Confluent's REST API, for Avro and Protobuf topics.");
-  public static final Setting<String> SCHEMA_REGISTRY_USERNAME =
-      Setting.ofString(
-          "schema_registry.username",
-          "",
-          "User name or API key of the schema registry. Empty: no authentication.");
-  public static final Setting<String> SCHEMA_REGISTRY_PASSWORD =
-      Setting.ofString(
-          "schema_registry.password", "", "Password or API secret of the schema registry.");
   public static final Setting<Duration> CHECKPOINT_INTERVAL =
       Setting.ofDuration(
               "writer.checkpoint_interval",
@@ -117,21 +104,13 @@ public final class IngestSettings {
           CONTROLLER_ZONE_TIMEOUT,
           ACCEPT_DATA_LOSS,
           TRIM_DELAY,
-          SCHEMA_REGISTRY_URL,
-          SCHEMA_REGISTRY_USERNAME,
-          SCHEMA_REGISTRY_PASSWORD,
+          RegistrySettings.URL,
+          RegistrySettings.USERNAME,
+          RegistrySettings.PASSWORD,
+          RegistrySettings.TLS_CA_FILE,
           CHECKPOINT_INTERVAL,
           CHECKPOINT_SIZE,
           SPLIT_RATE);
 
   private IngestSettings() {}
-
-  /** Error messages show the URL to SQL users, so it must not hold credentials. */
-  private static String validateRegistryUrl(String text) {
-    if (!text.isEmpty() && !text.matches("https?://[^/@,?#\\s]+(/[^,?#\\s]*)?")) {
-      throw new IllegalArgumentException(
-          "expected one http or https URL without credentials, such as http://registry:8081");
-    }
-    return text;
-  }
 }

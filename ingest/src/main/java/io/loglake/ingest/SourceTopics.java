@@ -115,11 +115,7 @@ public final class SourceTopics implements AutoCloseable {
     this.catalog = catalog;
     registry = KafkaRegistry.openProperty(catalog);
     ownership = new TopicOwnership(catalog);
-    schemaRegistry =
-        new SchemaRegistry(
-            settings.get(IngestSettings.SCHEMA_REGISTRY_URL),
-            settings.get(IngestSettings.SCHEMA_REGISTRY_USERNAME),
-            settings.get(IngestSettings.SCHEMA_REGISTRY_PASSWORD));
+    schemaRegistry = new SchemaRegistry(settings);
   }
 
   public SchemaRegistry getSchemaRegistry() {

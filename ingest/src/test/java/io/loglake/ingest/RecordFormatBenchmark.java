@@ -16,7 +16,6 @@ import io.loglake.ingest.protobuf.ProtobufRecords;
 import io.loglake.ingest.registry.MockRegistry;
 import io.loglake.ingest.registry.RegistryDecoder;
 import io.loglake.ingest.registry.SchemaRegistry;
-import io.loglake.ingest.registry.SchemaUnavailableException;
 import io.loglake.workload.EventGenerator;
 import io.loglake.workload.EventJsonEncoder;
 import io.loglake.workload.EventSchema;
@@ -85,14 +84,14 @@ final class RecordFormatBenchmark {
     }
     records.clear();
     try (MockRegistry server = new MockRegistry();
-        SchemaRegistry registry = new SchemaRegistry(server.getUrl(), "", "")) {
+        SchemaRegistry registry = server.createClient()) {
       server.registerSchema("AVRO", AVRO_SCHEMA.toString());
       server.registerSchema("PROTOBUF", PROTOBUF_SCHEMA);
       var table =
           new TableDefinition(1, "events", EventSchema.TABLE_SCHEMA, Map.of("format", format));
       measurePasses(
           format,
-          new RecordConverter(table, RegistryDecoder.createForTable(registry, table)),
+          new RecordConverter(table, new RegistryDecoder(registry, table, true)),
           output.toByteArray(),
           starts,
           Integer.parseInt(arguments[2]));
@@ -102,18 +101,11 @@ final class RecordFormatBenchmark {
   private static void measurePasses(
       String format, RecordConverter converter, byte[] bytes, int[] starts, int passCount) {
     long[] checksum = {0};
-    while (true) {
-      try {
-        convertRecords(
-            converter,
-            bytes,
-            starts,
-            batches -> listRows(batches).forEach(row -> checksum[0] += row.hashCode()));
-        break;
-      } catch (SchemaUnavailableException _) {
-        Thread.onSpinWait();
-      }
-    }
+    convertRecords(
+        converter,
+        bytes,
+        starts,
+        batches -> listRows(batches).forEach(row -> checksum[0] += row.hashCode()));
     int recordCount = starts.length - 1;
     long[] nanos = new long[passCount];
     for (int pass = 0; pass < passCount; pass++) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
@@ -53,20 +54,26 @@ public final class TlsChecks {
   /** Returns whether both files are readable and {@code trustFile} accepts the other's chain. */
   public static boolean isTrusted(String certificateFile, String trustFile) {
     try {
-      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-      trustStore.load(null, null);
-      for (X509Certificate certificate : CertificateReader.readCertificates(trustFile)) {
-        trustStore.setCertificateEntry(Integer.toString(trustStore.size()), certificate);
-      }
-      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(trustStore);
-      ((X509TrustManager) factory.getTrustManagers()[0])
+      ((X509TrustManager) createTrustManagers(trustFile)[0])
           .checkServerTrusted(CertificateReader.readCertificates(certificateFile), AUTH_TYPE);
       return true;
     } catch (GeneralSecurityException | IOException | RuntimeException _) {
       // The JDK reports an empty chain or trust store with a RuntimeException.
       return false;
     }
+  }
+
+  /** Returns managers that trust the certificates of the PEM file {@code trustFile}. */
+  public static TrustManager[] createTrustManagers(String trustFile)
+      throws GeneralSecurityException, IOException {
+    KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+    trustStore.load(null, null);
+    for (X509Certificate certificate : CertificateReader.readCertificates(trustFile)) {
+      trustStore.setCertificateEntry(Integer.toString(trustStore.size()), certificate);
+    }
+    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(trustStore);
+    return factory.getTrustManagers();
   }
 
   /** Exposes the reader with which nodes load certificates, which skips a key in the same file. */

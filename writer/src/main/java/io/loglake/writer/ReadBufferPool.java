@@ -8,7 +8,6 @@ import io.loglake.ingest.registry.SchemaRegistry;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of a writer's readers, whatever the number of tables. Only a reader that holds
@@ -25,7 +24,7 @@ final class ReadBufferPool {
   private int unallocatedCount;
 
   record Buffers(
-      BatchDecoder decoder, RecordConverter converter, @Nullable RegistryDecoder registryDecoder) {}
+      BatchDecoder decoder, RecordConverter converter, RegistryDecoder registryDecoder) {}
 
   ReadBufferPool(long heapBytes) {
     unallocatedCount =
@@ -48,7 +47,7 @@ final class ReadBufferPool {
         decoder = idleBuffersByReader.sequencedValues().removeFirst().decoder();
       }
     }
-    RegistryDecoder registryDecoder = RegistryDecoder.createForTable(registry, table);
+    RegistryDecoder registryDecoder = new RegistryDecoder(registry, table);
     return new Buffers(decoder, new RecordConverter(table, registryDecoder), registryDecoder);
   }
 

@@ -14,7 +14,6 @@ import io.loglake.ingest.fetch.BatchFetcher;
 import io.loglake.ingest.fetch.FetchResult;
 import io.loglake.ingest.fetch.RejectionKey;
 import io.loglake.ingest.json.RecordConverter;
-import io.loglake.ingest.registry.RegistryDecoder;
 import io.loglake.ingest.registry.SchemaUnavailableException;
 import io.micrometer.core.instrument.Counter;
 import java.io.UncheckedIOException;
@@ -277,9 +276,7 @@ final class SourceReader {
                   sessionStarter.stopAtPosition(task, reason, task.listResumeTransactions(batch)));
           return;
         }
-        if (acquireBuffers().registryDecoder() instanceof RegistryDecoder decoder) {
-          decoder.setObservedNanos(task.observeBatch(batch, result));
-        }
+        acquireBuffers().registryDecoder().setObservedNanos(task.observeBatch(batch, result));
         convertBatch(task, batch, stripeEnd);
       } catch (SchemaUnavailableException exception) {
         long unreadCount =

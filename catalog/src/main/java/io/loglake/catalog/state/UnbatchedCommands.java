@@ -3,6 +3,7 @@ package io.loglake.catalog.state;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.type.TypeKind;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -27,8 +28,14 @@ final class UnbatchedCommands {
 
   private UnbatchedCommands() {}
 
-  /** Throws if {@code command} has an option or a unit that those versions did not know. */
+  /** Throws if {@code command} has an option, a unit or a type that those versions refused. */
   static void validateOptions(Command.TableCommand command) {
+    if (command instanceof Command.AlterColumnType alter
+        && alter.columnType().kind() != TypeKind.TIMESTAMP) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "The version of the query node cannot widen a column: type=" + alter.columnType());
+    }
     Map<String, String> options =
         switch (command) {
           case Command.CreateTable create -> create.options();

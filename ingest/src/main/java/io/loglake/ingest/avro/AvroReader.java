@@ -3,8 +3,8 @@ package io.loglake.ingest.avro;
 import io.loglake.ingest.json.ByteCursor;
 import io.loglake.ingest.json.ContainerSink;
 import io.loglake.ingest.json.PaddedText;
-import io.loglake.ingest.json.RecordDecoder;
 import io.loglake.ingest.json.RecordLimits;
+import io.loglake.ingest.json.SchemaReader;
 import io.loglake.ingest.json.ValueSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,7 +13,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.UUID;
 
 /** Decodes the records of one Avro schema. Not thread-safe. */
-public final class AvroReader implements RecordDecoder {
+public final class AvroReader implements SchemaReader {
   private static final int NANOS_PER_SECOND = 1_000_000_000;
   private static final long SECONDS_PER_DAY = 86_400;
 
@@ -27,7 +27,7 @@ public final class AvroReader implements RecordDecoder {
   }
 
   @Override
-  public void decodeRecord(byte[] bytes, int start, int end, ValueSink row, RecordLimits limits)
+  public void readRecord(byte[] bytes, int start, int end, ValueSink row, RecordLimits limits)
       throws IOException {
     this.bytes = bytes;
     this.limits = limits;
@@ -58,7 +58,7 @@ public final class AvroReader implements RecordDecoder {
 
   private void readOtherValue(AvroType type, ValueSink sink, int depth) throws IOException {
     switch (type.kind) {
-      case RECORD -> readRecord(type, sink, depth);
+      case RECORD -> readFields(type, sink, depth);
       case ARRAY -> readCollection(type, sink.startArray(), depth);
       case MAP -> readCollection(type, sink.startMap(), depth);
       case BOOLEAN -> sink.acceptBoolean(checkIndex(bytes[input.skipBytes(1)], 2) == 1);
@@ -81,6 +81,7 @@ public final class AvroReader implements RecordDecoder {
         int length = readLength(type);
         sink.acceptDecimal(bytes, input.skipBytes(length), length, type.decimalScale);
       }
+      case BIG_DECIMAL -> readBigDecimal(sink);
       case UUID -> {
         ByteBuffer value =
             ByteBuffer.wrap(bytes, input.skipBytes(type.fixedLength), type.fixedLength);
@@ -90,7 +91,19 @@ public final class AvroReader implements RecordDecoder {
     }
   }
 
-  private void readRecord(AvroType type, ValueSink sink, int depth) throws IOException {
+  private void readBigDecimal(ValueSink sink) throws IOException {
+    int outerLength = readInt();
+    int outerStart = input.getPosition();
+    int length = readInt();
+    int start = input.skipBytes(length);
+    int scale = readInt();
+    if (input.getPosition() - outerStart != outerLength) {
+      throw new IOException("a big-decimal has a wrong length: length=" + outerLength);
+    }
+    sink.acceptDecimal(bytes, start, length, scale);
+  }
+
+  private void readFields(AvroType type, ValueSink sink, int depth) throws IOException {
     AvroType[] fieldTypes = type.children;
     limits.addValues(fieldTypes.length, depth);
     ContainerSink fields = sink.startObject(type.fields);

@@ -22,6 +22,8 @@ public final class AvroType {
     BINARY,
     ENUM,
     DECIMAL,
+    /** A decimal whose scale is in each value. */
+    BIG_DECIMAL,
     UUID,
     DATE,
     TIME,
@@ -113,6 +115,7 @@ public final class AvroType {
       case BYTES, FIXED ->
           switch (logicalName) {
             case "decimal" -> Kind.DECIMAL;
+            case "big-decimal" -> Kind.BIG_DECIMAL;
             case "uuid" -> Kind.UUID;
             default -> Kind.BINARY;
           };

@@ -26,7 +26,7 @@ final class ColumnBuffer {
   /** The number of the last record with a field for this column, and that field's precedence. */
   long lastRecord = -1;
 
-  ColumnMatcher.Precedence lastPrecedence = ColumnMatcher.Precedence.NAME;
+  private ColumnMatcher.Precedence lastPrecedence = ColumnMatcher.Precedence.NAME;
 
   /** Whether the record has a value, even null, at the PATH. Valid only with a default value. */
   boolean hasPathValue;
@@ -63,6 +63,31 @@ final class ColumnBuffer {
     Arrays.fill(isNull, true);
     numbers = new long[kind == TypeKind.VARCHAR || kind == TypeKind.MAP ? 0 : rowCapacity];
     entries = new MapBuffer(kind == TypeKind.MAP ? rowCapacity : 0);
+  }
+
+  /**
+   * Returns whether a field of {@code precedence} fills {@code row}, which is then NULL, or whether
+   * an earlier field of the same {@code record} keeps it.
+   */
+  boolean tryClaimRow(int row, long record, ColumnMatcher.Precedence precedence) {
+    if (lastRecord == record) {
+      if (precedence.compareTo(lastPrecedence) < 0) {
+        return false;
+      }
+      clearRows(row, row + 1);
+    }
+    lastRecord = record;
+    lastPrecedence = precedence;
+    return true;
+  }
+
+  /** Returns the size of the text or the map entries of {@code row}, which is the last row. */
+  long measureText(int row) {
+    return switch (kind) {
+      case VARCHAR -> isNull[row] ? 0 : texts.getValue(row).length;
+      case MAP -> isNull[row] ? 0 : entries.measureText(row);
+      default -> 0;
+    };
   }
 
   /** Returns the first NULL row from {@code start} to {@code end}, or {@code end}. */

@@ -4,7 +4,6 @@ import com.google.common.collect.Maps;
 import io.loglake.core.table.Column;
 import io.loglake.ingest.json.ColumnMatcher.Precedence;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -139,17 +138,9 @@ final class FieldNames {
     return field;
   }
 
-  /** Returns the column that each of {@code names} fills, by index. */
-  Map<Integer, ColumnBuffer> matchColumns(List<String> names) {
-    Map<Integer, ColumnBuffer> columnsByIndex = new HashMap<>();
-    columnMatcher
-        .selectIndexes(names)
-        .forEach((column, index) -> columnsByIndex.put(index, buffersByColumn.get(column)));
-    return columnsByIndex;
-  }
-
-  @Nullable PathTree findPaths(String name) {
-    return pathsByFieldName.get(name);
+  /** Returns the field of a schema, which has no source text. */
+  Field matchName(String name) {
+    return createField(name, new byte[0]);
   }
 
   private void clearCache() {
@@ -160,10 +151,13 @@ final class FieldNames {
   }
 
   private Field createField(JsonScanner scanner, int start, int end) {
-    String name = scanner.getString();
+    return createField(scanner.getString(), Arrays.copyOfRange(scanner.bytes, start, end));
+  }
+
+  private Field createField(String name, byte[] text) {
     ColumnMatcher.Match match = columnMatcher.findMatch(name);
     return new Field(
-        Arrays.copyOfRange(scanner.bytes, start, end),
+        text,
         match == null ? null : buffersByColumn.get(match.column()),
         match == null ? Precedence.NAME : match.precedence(),
         pathsByFieldName.get(name));

@@ -77,6 +77,15 @@ final class MapBuffer {
     offsets[++rowCount] = keys.size();
   }
 
+  long measureText(int row) {
+    long byteCount = 0;
+    for (int entry = offsets[row]; entry < offsets[row + 1]; entry++) {
+      byteCount += keys.getValue(entry).length;
+      byteCount += nullValues.get(entry) ? 0 : values.getValue(entry).length;
+    }
+    return byteCount;
+  }
+
   MapVector takeVector(int size, boolean @Nullable [] nulls) {
     startRow(size);
     boolean[] valueNulls = nullValues.isEmpty() ? null : new boolean[values.size()];

@@ -27,6 +27,7 @@ final class ObjectSink extends ContainerSink {
 
   @Override
   public ValueSink selectIndex(int index) {
-    return sinks[index];
+    ValueSink sink = sinks[index];
+    return sink instanceof CompetingSink competing ? competing.selectSink() : sink;
   }
 }

@@ -13,13 +13,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts JSON records, or those of a {@link RecordDecoder}, to column batches of a table, and the
- * records that cannot become a row to batches of {@link TableSchema#REJECTED_RECORDS}. Not
- * thread-safe.
+ * Converts the records of a {@link RecordDecoder} to column batches of a table, and the records
+ * that cannot become a row to batches of {@link TableSchema#REJECTED_RECORDS}. Not thread-safe.
  */
 public final class RecordConverter {
   public static final int MAX_RECORD_BYTES = 1 << 20;
@@ -41,6 +41,7 @@ public final class RecordConverter {
   private final String unmatchedRecordReason;
   private final int rowCapacity;
   private final int maxInputBytes;
+  private final int maxRowTextBytes;
 
   /** A group does not count path text, so it takes only records that cannot pass the limit. */
   private final int maxGroupRecordBytes;
@@ -55,7 +56,9 @@ public final class RecordConverter {
   private final Map<ColumnBuffer, byte[]> defaultValuesByBuffer = new HashMap<>();
   private final FieldOrder fieldOrder = new FieldOrder();
   private final List<FieldNames.Field> recordFields = new ArrayList<>();
-  private final @Nullable RowSink rowSink;
+  private final RecordDecoder decoder;
+  private final RecordPayload payload = new RecordPayload();
+  private final RowSink rowSink;
   private final RecordGroup group;
   private final long[] groupPartitions = new long[RecordGroup.MAX_RECORD_COUNT];
   private final long[] groupOffsets = new long[RecordGroup.MAX_RECORD_COUNT];
@@ -86,16 +89,16 @@ public final class RecordConverter {
 
   /** {@code defaultValues} has the JSON value of a column for the records that lack its field. */
   public RecordConverter(TableDefinition table, Map<Column, String> defaultValues) {
-    this(table, defaultValues, null);
+    this(table, defaultValues, RecordDecoder.PLAIN_JSON);
   }
 
-  /** Without a {@code decoder}, records are JSON whatever the table's format. */
-  public RecordConverter(TableDefinition table, @Nullable RecordDecoder decoder) {
+  /** The other constructors read plain JSON, whatever the table's format. */
+  public RecordConverter(TableDefinition table, RecordDecoder decoder) {
     this(table, Map.of(), decoder);
   }
 
   private RecordConverter(
-      TableDefinition table, Map<Column, String> defaultValues, @Nullable RecordDecoder decoder) {
+      TableDefinition table, Map<Column, String> defaultValues, RecordDecoder decoder) {
     this(
         table.schema(),
         EpochUnit.getTableUnit(table),
@@ -105,7 +108,7 @@ public final class RecordConverter {
   }
 
   public RecordConverter(TableSchema schema, EpochUnit epochUnit) {
-    this(schema, epochUnit, false, Map.of(), null);
+    this(schema, epochUnit, false, Map.of(), RecordDecoder.PLAIN_JSON);
   }
 
   private RecordConverter(
@@ -113,11 +116,12 @@ public final class RecordConverter {
       EpochUnit epochUnit,
       boolean roundsDecimals,
       Map<Column, String> defaultValues,
-      @Nullable RecordDecoder decoder) {
+      RecordDecoder decoder) {
     rowCapacity =
         Math.clamp(MAX_BATCH_VALUES / schema.columns().size(), 1, ColumnBuffer.MAX_ROW_CAPACITY);
     int copyCount = RowTextLimit.computeMaxCopyCount(schema);
     maxInputBytes = Math.min(MAX_BATCH_INPUT_BYTES, MAX_BATCH_TEXT_BYTES / copyCount);
+    maxRowTextBytes = RowTextLimit.computeMaxTextBytes(schema);
     maxGroupRecordBytes = RowTextLimit.MAX_PATH_TEXT_BYTES / copyCount;
     columns =
         schema.columns().stream()
@@ -148,14 +152,10 @@ public final class RecordConverter {
     }
     group = new RecordGroup(epochUnit);
     valueReader = new ValueReader(scanner, epochUnit);
+    this.decoder = decoder;
     rowSink =
-        decoder == null
-            ? null
-            : new RowSink(
-                decoder,
-                new SinkContext(scanner, valueReader, epochUnit),
-                fieldNames,
-                unmatchedRecordReason);
+        new RowSink(
+            new SinkContext(scanner, valueReader, epochUnit), fieldNames, unmatchedRecordReason);
   }
 
   /** Returns whether {@link #takeBatches} must be called before the next record is added. */
@@ -172,31 +172,34 @@ public final class RecordConverter {
       int partition,
       long offset,
       long arrivalMillis) {
-    inputBytes += length;
-    if (rowSink != null) {
-      convertRecord(bytes, start, length, partition, offset, arrivalMillis);
-      return;
-    }
     if (!group.hasCapacity(length)) {
       convertGroup();
     }
+    String reason = decodeRecord(bytes, start, length);
+    inputBytes += length;
     // A group does not tell an absent field from null, which default values need.
     if (backoffCount == 0
         && defaultValuesByBuffer.isEmpty()
         && bytes != null
-        && length > 0
+        && reason == null
+        && payload.reader == null
+        && payload.end == start + length
         && length <= maxGroupRecordBytes
-        && bytes[start] == '{'
+        && bytes[payload.start] == '{'
         && group.hasCapacity(length)) {
       groupPartitions[group.size()] = partition;
       groupOffsets[group.size()] = offset;
       groupArrivals[group.size()] = arrivalMillis;
-      group.appendRecord(bytes, start, length);
+      group.appendRecord(bytes, start, length, payload.start - start);
       return;
     }
-    convertGroup();
+    if (group.size() > 0) {
+      convertGroup();
+      // The group's records may have replaced the payload.
+      reason = decodeRecord(bytes, start, length);
+    }
     backoffCount = Math.max(0, backoffCount - 1);
-    convertRecord(bytes, start, length, partition, offset, arrivalMillis);
+    convertPayload(bytes, start, length, partition, offset, arrivalMillis, reason);
   }
 
   /** Like {@link #addRecord}, but a valid record is rejected too, with {@code reasonIfValid}. */
@@ -211,8 +214,11 @@ public final class RecordConverter {
     inputBytes += length;
     convertGroup();
     forcedRejectionReason = reasonIfValid;
-    convertRecord(bytes, start, length, partition, offset, arrivalMillis);
-    forcedRejectionReason = null;
+    try {
+      convertRecord(bytes, start, length, partition, offset, arrivalMillis);
+    } finally {
+      forcedRejectionReason = null;
+    }
   }
 
   /** Converts the records of the group in order; one that fails there is converted alone. */
@@ -291,22 +297,40 @@ public final class RecordConverter {
       int partition,
       long offset,
       long arrivalMillis) {
+    String reason = decodeRecord(bytes, start, length);
+    return convertPayload(bytes, start, length, partition, offset, arrivalMillis, reason);
+  }
+
+  /** Sets {@link #payload} and returns null, or returns why the record is rejected. */
+  private @Nullable String decodeRecord(byte @Nullable [] bytes, int start, int length) {
+    if (bytes == null || length == 0) {
+      return bytes == null ? "Record value is null" : "Record value is empty";
+    }
+    if (length > MAX_RECORD_BYTES) {
+      return "Record is over 1 MiB: " + length + " bytes";
+    }
     try {
-      if (bytes == null || length == 0) {
-        throw new InvalidRecordException(
-            bytes == null ? "Record value is null" : "Record value is empty");
+      decoder.decodeRecord(bytes, start, start + length, payload);
+      return null;
+    } catch (InvalidRecordException exception) {
+      return exception.getMessage();
+    }
+  }
+
+  /** Like {@link #convertRecord}, after {@link #decodeRecord} has returned {@code reason}. */
+  private boolean convertPayload(
+      byte @Nullable [] bytes,
+      int start,
+      int length,
+      int partition,
+      long offset,
+      long arrivalMillis,
+      @Nullable String reason) {
+    try {
+      if (reason != null) {
+        throw new InvalidRecordException(reason);
       }
-      if (length > MAX_RECORD_BYTES) {
-        throw new InvalidRecordException("Record is over 1 MiB: " + length + " bytes");
-      }
-      valueReader.remainingPathBytes = RowTextLimit.MAX_PATH_TEXT_BYTES;
-      if (rowSink != null) {
-        inputBytes += rowSink.readRecord(bytes, start, length, rowCount);
-      } else {
-        scanner.loadText(bytes, start, length);
-        defaultValuesByBuffer.forEach((column, _) -> column.hasPathValue = false);
-        parseRecord(length);
-      }
+      readPayload(Objects.requireNonNull(bytes));
       if (!defaultValuesByBuffer.isEmpty()) {
         defaultValuesByBuffer.forEach(this::readDefaultValue);
       }
@@ -348,6 +372,29 @@ public final class RecordConverter {
     rowCount = 0;
     inputBytes = 0;
     return batches;
+  }
+
+  private void readPayload(byte[] bytes) {
+    int length = payload.end - payload.start;
+    valueReader.remainingPathBytes = RowTextLimit.MAX_PATH_TEXT_BYTES;
+    if (payload.reader == null) {
+      scanner.loadText(bytes, payload.start, length);
+      defaultValuesByBuffer.forEach((column, _) -> column.hasPathValue = false);
+      parseRecord(length);
+      return;
+    }
+    hasMatchedField = true;
+    int generatedBytes =
+        rowSink.readRecord(payload.reader, bytes, payload.start, payload.end, rowCount);
+    inputBytes += generatedBytes;
+    // Unlike JSON, a binary record can be shorter than the text that it becomes.
+    if (length + generatedBytes > RowTextLimit.MAX_TEXT_BYTES) {
+      long textBytes = userColumns.stream().mapToLong(column -> column.measureText(rowCount)).sum();
+      if (textBytes > maxRowTextBytes) {
+        throw new InvalidRecordException(
+            "Record is too large: " + RowTextLimit.describeViolation(textBytes, maxRowTextBytes));
+      }
+    }
   }
 
   private void parseRecord(int length) {
@@ -411,17 +458,9 @@ public final class RecordConverter {
         return end;
       }
     }
-    if (column == null) {
+    if (column == null || !column.tryClaimRow(rowCount, record, field.precedence)) {
       return scanner.skipValue(scanner.skipWhitespace(position));
     }
-    if (column.lastRecord == record) {
-      if (field.precedence.compareTo(column.lastPrecedence) < 0) {
-        return scanner.skipValue(scanner.skipWhitespace(position));
-      }
-      column.clearRows(rowCount, rowCount + 1);
-    }
-    column.lastRecord = record;
-    column.lastPrecedence = field.precedence;
     hasMatchedField = true;
     return valueReader.readValue(column, rowCount, bytes, position);
   }

@@ -1,14 +1,17 @@
 package io.loglake.ingest.json;
 
-import java.io.IOException;
-
-/** Decodes the records of a binary format for a {@link RecordConverter}. */
+/**
+ * A record format. It removes a record's header or envelope, and says how the rest is encoded.
+ * {@link RecordConverter} then matches fields and converts values, by one set of rules.
+ */
 public interface RecordDecoder {
+  /** Records that are one JSON object and nothing else. */
+  RecordDecoder PLAIN_JSON = (_, start, end, payload) -> payload.setJson(start, end);
+
   /**
-   * Passes the value in {@code bytes[start..end)} to {@code row}. The array is padded, as {@link
-   * ValueSink#acceptText} requires. An {@link IOException} or {@link InvalidRecordException}
-   * rejects the record. Any other exception must precede the first use of {@code row}.
+   * Sets {@code payload} to the part of {@code bytes[start..end)} that holds the row. The range is
+   * not empty, and a record may be decoded twice. An {@link InvalidRecordException} rejects the
+   * record. Any other exception reaches the converter's caller, and the record is not added.
    */
-  void decodeRecord(byte[] bytes, int start, int end, ValueSink row, RecordLimits limits)
-      throws IOException;
+  void decodeRecord(byte[] bytes, int start, int end, RecordPayload payload);
 }

@@ -22,6 +22,10 @@ final class RecordGroup {
   private final byte[] bytes = new byte[MAX_TEXT_BYTES + JsonScanner.PADDING_BYTES];
 
   private final int[] starts = new int[MAX_RECORD_COUNT + 1];
+
+  /** The position of each opening brace, which follows any header. */
+  private final int[] objectStarts = new int[MAX_RECORD_COUNT];
+
   private final int[] positions = new int[MAX_RECORD_COUNT];
   private int size;
 
@@ -42,11 +46,12 @@ final class RecordGroup {
     return size < MAX_RECORD_COUNT && starts[size] + length + Long.BYTES <= MAX_TEXT_BYTES;
   }
 
-  /** Appends a record whose first byte is an opening brace. */
-  void appendRecord(byte[] source, int start, int length) {
+  /** Appends a record that has an opening brace after {@code headerLength} bytes. */
+  void appendRecord(byte[] source, int start, int length, int headerLength) {
     int position = starts[size];
     System.arraycopy(source, start, bytes, position, length);
-    bytes[position] = ',';
+    objectStarts[size] = position + headerLength;
+    bytes[position + headerLength] = ',';
     JsonScanner.WORDS.set(bytes, position + length, 0L);
     starts[++size] = position + length + Long.BYTES;
   }
@@ -54,7 +59,7 @@ final class RecordGroup {
   /** Returns the original text of a record. */
   byte[] copyRecord(int index) {
     byte[] record = Arrays.copyOfRange(bytes, starts[index], starts[index + 1] - Long.BYTES);
-    record[0] = '{';
+    record[objectStarts[index] - starts[index]] = '{';
     return record;
   }
 
@@ -64,7 +69,7 @@ final class RecordGroup {
    * {@code end}. The rows from that record on hold partial values.
    */
   int parseRecords(List<FieldNames.Field> fields, int start, int end, int firstRow) {
-    System.arraycopy(starts, start, positions, start, end - start);
+    System.arraycopy(objectStarts, start, positions, start, end - start);
     int validEnd = end;
     for (FieldNames.Field field : fields) {
       validEnd = readField(field, start, validEnd, firstRow - start);

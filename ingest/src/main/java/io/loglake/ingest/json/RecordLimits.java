@@ -5,7 +5,7 @@ public final class RecordLimits {
   public static final int MAX_DEPTH = 100;
 
   private static final int MAX_VALUE_COUNT = 2_000_000;
-  private static final int MAX_TEXT_BYTES = 4 << 20;
+  private static final int MAX_TEXT_BYTES = 2 << 20;
 
   private long valueCount;
   private int textBytes;
@@ -26,8 +26,10 @@ public final class RecordLimits {
     valueCount += count;
   }
 
-  /** Counts text that the record does not contain literally: JSON text and enum names. */
-  void addTextBytes(int byteCount) {
+  /**
+   * Counts text that the record does not contain literally: JSON text, enum names and numeric keys.
+   */
+  public void addTextBytes(int byteCount) {
     textBytes += byteCount;
     if (textBytes > MAX_TEXT_BYTES) {
       throw new InvalidRecordException(

@@ -1,43 +1,41 @@
 package io.loglake.ingest.json;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Fills one row from each record of a {@link RecordDecoder}. */
+/** Fills one row from each record of a {@link SchemaReader}. */
 final class RowSink extends ValueSink {
-  private final RecordDecoder decoder;
   private final SinkContext context;
   private final FieldNames fieldNames;
   private final String unmatchedRecordReason;
   private final ObjectSink objectSink = new ObjectSink(this::matchNames);
   private boolean isObject;
 
-  RowSink(
-      RecordDecoder decoder,
-      SinkContext context,
-      FieldNames fieldNames,
-      String unmatchedRecordReason) {
-    this.decoder = decoder;
+  RowSink(SinkContext context, FieldNames fieldNames, String unmatchedRecordReason) {
     this.context = context;
     this.fieldNames = fieldNames;
     this.unmatchedRecordReason = unmatchedRecordReason;
   }
 
   /** Returns the bytes of text that the row may hold beyond the record's own. */
-  int readRecord(byte[] bytes, int start, int length, int row) {
+  int readRecord(SchemaReader reader, byte[] bytes, int start, int end, int row) {
     context.row = row;
+    context.recordNumber++;
     context.limits.reset();
     isObject = false;
-    int paddedEnd = start + length + JsonScanner.PADDING_BYTES;
+    int paddedEnd = end + JsonScanner.PADDING_BYTES;
     try {
       if (paddedEnd <= bytes.length) {
-        decoder.decodeRecord(bytes, start, start + length, this, context.limits);
+        reader.readRecord(bytes, start, end, this, context.limits);
       } else {
-        decoder.decodeRecord(
-            Arrays.copyOfRange(bytes, start, paddedEnd), 0, length, this, context.limits);
+        reader.readRecord(
+            Arrays.copyOfRange(bytes, start, paddedEnd), 0, end - start, this, context.limits);
       }
     } catch (IOException exception) {
       context.discardGeneratedText();
@@ -63,13 +61,17 @@ final class RowSink extends ValueSink {
   }
 
   private ValueSink[] matchNames(List<String> names) {
-    Map<Integer, ColumnBuffer> columnsByIndex = fieldNames.matchColumns(names);
-    ValueSink[] sinks = new ValueSink[names.size()];
-    for (int index = 0; index < sinks.length; index++) {
-      sinks[index] =
-          PathSink.createSink(
-              context, columnsByIndex.get(index), fieldNames.findPaths(names.get(index)));
-    }
+    List<FieldNames.Field> fields = names.stream().map(fieldNames::matchName).toList();
+    Multiset<@Nullable ColumnBuffer> columns =
+        HashMultiset.create(Lists.transform(fields, field -> field.column));
+    ValueSink[] sinks =
+        fields.stream()
+            .map(
+                field ->
+                    field.column != null && columns.count(field.column) > 1
+                        ? new CompetingSink(context, field.column, field)
+                        : PathSink.createSink(context, field.column, field.paths))
+            .toArray(ValueSink[]::new);
     if (sinks.length > 0 && Arrays.stream(sinks).allMatch(DISCARDING::equals)) {
       throw new InvalidRecordException(unmatchedRecordReason);
     }

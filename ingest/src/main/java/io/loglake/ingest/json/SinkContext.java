@@ -24,6 +24,9 @@ final class SinkContext {
   /** The row of the current record. */
   int row;
 
+  /** Is negative, to differ from the numbers of JSON records. */
+  long recordNumber = Long.MIN_VALUE;
+
   private final FastByteArrayOutputStream output =
       new FastByteArrayOutputStream() {
         @Override

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 
-/** Receives the typed values of a {@link RecordDecoder}. This base class discards them. */
+/** Receives the typed values of a {@link SchemaReader}. This base class discards them. */
 public class ValueSink {
   /** Bounds the cost of decimal arithmetic, as a length in bytes and as a scale. */
   private static final int MAX_DECIMAL_SIZE = 400;

@@ -1,5 +1,4 @@
 /**
- * Converts JSON records, and by the same rules decoded binary ones, to column vectors, or rejects
- * them.
+ * Converts the records of every format to column vectors by the rules for JSON, or rejects them.
  */
 package io.loglake.ingest.json;

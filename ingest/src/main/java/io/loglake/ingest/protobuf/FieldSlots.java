@@ -115,34 +115,46 @@ final class FieldSlots {
       int tag = (int) input.readShortVarint();
       int index = type.findField(WireFormat.getTagFieldNumber(tag));
       if (index < 0) {
-        skipUnknownField(bytes, tagStart, end);
+        skipField(bytes, tagStart, end);
         continue;
       }
       MessageField field = type.fields[index];
       int wireType = WireFormat.getTagWireType(tag);
-      boolean isDelimited = wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED;
-      if (wireType != field.wireType && !(field.isRepeated && isDelimited)) {
+      if (!field.acceptsWireType(wireType)) {
         throw createWireTypeError(field, wireType);
       }
       int valueStart = input.getPosition();
-      long value = readValue(input, wireType);
+      boolean isGroup = wireType == WireFormat.WIRETYPE_START_GROUP;
+      long value = isGroup ? readGroup(bytes, tagStart, end) : readValue(input, wireType);
       int slot = frame + index;
       if (field.oneofIndex >= 0) {
         selectOneofMember(frame + type.fields.length + field.oneofIndex, slot);
       }
       if (field.isMerged) {
+        boolean isRange = isGroup || wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED;
         // An unpacked number is a packed range of one element.
         value =
             appendOccurrence(
                 getValue(slot),
-                isDelimited ? value : createRange(valueStart, input.getPosition() - valueStart));
+                isRange ? value : createRange(valueStart, input.getPosition() - valueStart));
       }
       values[slot] = value;
       isSet[slot] = true;
     }
   }
 
-  private void skipUnknownField(byte[] bytes, int tagStart, int end) throws IOException {
+  /** Returns the range between the tag that was just read and the end tag, which is as long. */
+  private long readGroup(byte[] bytes, int tagStart, int end) throws IOException {
+    int start = input.getPosition();
+    skipField(bytes, tagStart, end);
+    int length = input.getPosition() - (start - tagStart) - start;
+    if (length < 0) {
+      throw new IOException("the start and end tags of a group have different lengths");
+    }
+    return createRange(start, length);
+  }
+
+  private void skipField(byte[] bytes, int tagStart, int end) throws IOException {
     CodedInputStream stream = CodedInputStream.newInstance(bytes, tagStart, end - tagStart);
     if (!stream.skipField(stream.readTag())) {
       throw new IOException("an end-group tag has no start");

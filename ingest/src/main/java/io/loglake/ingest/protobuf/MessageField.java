@@ -3,6 +3,7 @@ package io.loglake.ingest.protobuf;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
+import com.google.protobuf.WireFormat;
 import io.loglake.ingest.json.PaddedText;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
@@ -37,7 +38,7 @@ final class MessageField {
     isRepeated = descriptor.isRepeated();
     isMap = descriptor.isMapField();
     hasPresence = descriptor.hasPresence();
-    isMerged = isRepeated || type == FieldDescriptor.Type.MESSAGE;
+    isMerged = isRepeated || descriptor.getJavaType() == FieldDescriptor.JavaType.MESSAGE;
     oneofIndex =
         descriptor.getRealContainingOneof() instanceof OneofDescriptor oneof
             ? oneof.getIndex()
@@ -45,6 +46,12 @@ final class MessageField {
     if (isMap && !isValidEntry(descriptor.getMessageType())) {
       throw new IllegalArgumentException("invalid map entry: field=" + descriptor.getFullName());
     }
+  }
+
+  /** A repeated number may be packed. */
+  boolean acceptsWireType(int actualWireType) {
+    return actualWireType == wireType
+        || (isRepeated && actualWireType == WireFormat.WIRETYPE_LENGTH_DELIMITED);
   }
 
   private static boolean isValidEntry(Descriptor entry) {

@@ -23,6 +23,7 @@ final class MessageType {
     DECIMAL
   }
 
+  final Descriptor descriptor;
   final Kind kind;
 
   /** In the order of their numbers. */
@@ -37,10 +38,11 @@ final class MessageType {
   /** The field numbers from 1 up to this have no gap. */
   private final int denseCount;
 
-  /** The types that a message index selects. {@link ProtobufSchema} sets them once. */
+  /** The declared nested types. {@link ProtobufSchema} sets them once. */
   List<MessageType> nestedTypes = List.of();
 
   MessageType(Descriptor descriptor) {
+    this.descriptor = descriptor;
     List<FieldDescriptor> sorted =
         descriptor.getFields().stream()
             .sorted(Comparator.comparingInt(FieldDescriptor::getNumber))

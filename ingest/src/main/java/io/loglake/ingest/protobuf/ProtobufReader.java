@@ -10,19 +10,18 @@ import com.google.protobuf.WireFormat;
 import io.loglake.ingest.json.ByteCursor;
 import io.loglake.ingest.json.ContainerSink;
 import io.loglake.ingest.json.PaddedText;
-import io.loglake.ingest.json.RecordDecoder;
 import io.loglake.ingest.json.RecordLimits;
+import io.loglake.ingest.json.SchemaReader;
 import io.loglake.ingest.json.ValueSink;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.YearMonth;
-import java.util.List;
 import java.util.Objects;
 
 /** Decodes the message indexes and the message of one schema's records. Not thread-safe. */
-public final class ProtobufReader implements RecordDecoder {
+public final class ProtobufReader implements SchemaReader {
   private static final int MAX_YEAR = 9999;
   private static final int TEXT_KEY_TAG = 1 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
   private static final int TEXT_VALUE_TAG = 2 << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
@@ -38,43 +37,18 @@ public final class ProtobufReader implements RecordDecoder {
   }
 
   @Override
-  public void decodeRecord(byte[] bytes, int start, int end, ValueSink row, RecordLimits limits)
+  public void readRecord(byte[] bytes, int start, int end, ValueSink row, RecordLimits limits)
       throws IOException {
     this.bytes = bytes;
     this.limits = limits;
     input.reset(bytes, start, end);
-    MessageType type = readMessageIndexes();
+    MessageType type = MessageSelector.selectType(schema, input, bytes, end, limits);
     int messageStart = input.getPosition();
     try {
       readMessage(type, FieldSlots.createRange(messageStart, end - messageStart), row, 1);
     } finally {
       slots.clear();
     }
-  }
-
-  /** An empty list of indexes selects the first message. */
-  private MessageType readMessageIndexes() throws IOException {
-    int count = readIndex();
-    if (count < 0) {
-      throw new IOException("invalid message indexes: count=" + count);
-    }
-    MessageType type = selectType(schema.types, count == 0 ? 0 : readIndex());
-    for (int level = 1; level < count; level++) {
-      type = selectType(type.nestedTypes, readIndex());
-    }
-    return type;
-  }
-
-  private int readIndex() throws IOException {
-    return CodedInputStream.decodeZigZag32((int) input.readShortVarint());
-  }
-
-  private static MessageType selectType(List<MessageType> types, int index) throws IOException {
-    if (index < 0 || index >= types.size()) {
-      throw new IOException(
-          "a message index is out of range: index=%d, count=%d".formatted(index, types.size()));
-    }
-    return types.get(index);
   }
 
   private int pushFrame(MessageType type, int depth) {
@@ -200,7 +174,9 @@ public final class ProtobufReader implements RecordDecoder {
         PaddedText.validateUtf8(bytes, getStart(key), getLength(key));
         sink = entries.selectKey(bytes, getStart(key), getLength(key));
       } else {
-        sink = entries.selectKey(formatKey(keyType, key));
+        String text = formatKey(keyType, key);
+        limits.addTextBytes(text.length());
+        sink = entries.selectKey(text);
       }
       emitField(entryType.fields[1], slots.getValue(frame + 1), sink, depth + 1);
       slots.popFrame(frame);

@@ -28,7 +28,7 @@ public final class ProtobufSchema {
       MessageType type = getType(descriptor);
       type.nestedTypes = listTypes(descriptor.getNestedTypes());
       for (MessageField field : type.fields) {
-        if (field.type == FieldDescriptor.Type.MESSAGE) {
+        if (field.descriptor.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
           field.messageType = getType(field.descriptor.getMessageType());
         } else if (field.type == FieldDescriptor.Type.ENUM) {
           field.enumNames =
@@ -38,10 +38,10 @@ public final class ProtobufSchema {
     }
   }
 
-  /** Message indexes count the declared messages, without the implicit entries of maps. */
+  /** Omits the entry types of the maps that a text declares with {@code map<>}. */
   private List<MessageType> listTypes(List<Descriptor> descriptors) {
     return descriptors.stream()
-        .filter(descriptor -> !descriptor.getName().endsWith(ProtoFiles.MAP_ENTRY_SUFFIX))
+        .filter(descriptor -> !descriptor.getName().endsWith(ProtoText.MAP_ENTRY_SUFFIX))
         .map(this::getType)
         .toList();
   }

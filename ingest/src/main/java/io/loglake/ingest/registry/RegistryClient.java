@@ -4,7 +4,10 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
 import com.google.common.net.UrlEscapers;
+import io.loglake.core.config.Settings;
+import io.loglake.rpc.TlsChecks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -12,12 +15,15 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads schemas through Confluent's REST API. Calls block until interrupted. Thread-safe. */
@@ -31,6 +37,7 @@ final class RegistryClient implements AutoCloseable {
   private final String url;
   private final String username;
   private final String password;
+  private final String caFile;
   private @Nullable HttpClient httpClient;
 
   /**
@@ -45,10 +52,11 @@ final class RegistryClient implements AutoCloseable {
 
   private record Response(String path, int status, JsonNode body) {}
 
-  RegistryClient(String url, String username, String password) {
-    this.url = url.replaceFirst("/+$", "");
-    this.username = username;
-    this.password = password;
+  RegistryClient(Settings settings) {
+    url = settings.get(RegistrySettings.URL).replaceFirst("/+$", "");
+    username = settings.get(RegistrySettings.USERNAME);
+    password = settings.get(RegistrySettings.PASSWORD);
+    caFile = settings.get(RegistrySettings.TLS_CA_FILE);
   }
 
   boolean hasUrl() {
@@ -119,15 +127,21 @@ final class RegistryClient implements AutoCloseable {
       byte[] credentials = (username + ":" + password).getBytes(StandardCharsets.UTF_8);
       request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
     }
+    HttpClient client = getHttpClient();
     int status;
     byte[] body;
     try {
       HttpResponse<InputStream> response =
-          getHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+          client.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
       status = response.statusCode();
       try (InputStream stream = response.body()) {
         body = stream.readNBytes(MAX_SCHEMA_BYTES + 1);
       }
+    } catch (SSLHandshakeException exception) {
+      throw new IOException(
+          "TLS handshake with %s failed: check schema_registry.tls_ca_file (%s)"
+              .formatted(url, Throwables.getRootCause(exception).getMessage()),
+          exception);
     } catch (IOException exception) {
       throw new IOException("GET %s%s failed: %s".formatted(url, path, exception), exception);
     }
@@ -142,11 +156,23 @@ final class RegistryClient implements AutoCloseable {
     }
   }
 
-  private synchronized HttpClient getHttpClient() {
+  private synchronized HttpClient getHttpClient() throws IOException {
     if (httpClient == null) {
-      httpClient = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+      HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+      httpClient = (caFile.isEmpty() ? builder : builder.sslContext(createTlsContext())).build();
     }
     return httpClient;
+  }
+
+  private SSLContext createTlsContext() throws IOException {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, TlsChecks.createTrustManagers(caFile), null);
+      return context;
+    } catch (GeneralSecurityException exception) {
+      throw new IOException(
+          "cannot read schema_registry.tls_ca_file: " + exception.getMessage(), exception);
+    }
   }
 
   /** A schema exists, but exceeds a limit. */

@@ -4,7 +4,7 @@ import com.google.common.base.Ascii;
 import io.loglake.catalog.RecordFormat;
 import io.loglake.ingest.avro.AvroReader;
 import io.loglake.ingest.avro.AvroType;
-import io.loglake.ingest.json.RecordDecoder;
+import io.loglake.ingest.json.SchemaReader;
 import io.loglake.ingest.protobuf.ProtoFiles;
 import io.loglake.ingest.protobuf.ProtobufReader;
 import io.loglake.ingest.protobuf.ProtobufSchema;
@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 sealed interface SchemaLookup {
   int MAX_REASON_LENGTH = 300;
 
-  record Parsed(RecordFormat format, Supplier<RecordDecoder> decoderFactory, int sizeBytes)
+  record Parsed(RecordFormat format, Supplier<SchemaReader> readerFactory, int sizeBytes)
       implements SchemaLookup {}
 
   /** The schema exists, but no later attempt could use it. */
@@ -39,7 +39,10 @@ sealed interface SchemaLookup {
           yield new Parsed(
               RecordFormat.PROTOBUF, () -> new ProtobufReader(schema), source.sizeBytes);
         }
-        default -> throw new IllegalArgumentException("schemaType=" + source.schemaType);
+        case "JSON" -> new Unsupported("schemaType=JSON needs a table with format = 'json'");
+        default ->
+            new Unsupported(
+                "schemaType=" + Ascii.truncate(source.schemaType, MAX_REASON_LENGTH, "..."));
       };
     } catch (RuntimeException exception) {
       return new Unsupported(

@@ -2,6 +2,8 @@ package io.loglake.ingest.registry;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.loglake.core.Futures;
+import io.loglake.core.config.Settings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -39,9 +41,8 @@ public final class SchemaRegistry implements AutoCloseable {
       CompletableFuture<SchemaLookup> result,
       SchemaLookup.@Nullable Failed previousFailure) {}
 
-  /** An empty {@code username} sends no credentials. */
-  public SchemaRegistry(String url, String username, String password) {
-    client = new RegistryClient(url, username, password);
+  public SchemaRegistry(Settings settings) {
+    client = new RegistryClient(settings);
   }
 
   @Override
@@ -52,9 +53,9 @@ public final class SchemaRegistry implements AutoCloseable {
   /**
    * Looks up the schema of a record that existed at {@code observedNanos}. The id is {@link
    * SchemaLookup.Missing} only if a later request says so, because it may have been registered
-   * after an earlier one.
+   * after an earlier one. Unless {@code waitsForResponse}, a slow request counts as failed.
    */
-  SchemaLookup findSchema(int schemaId, long observedNanos) {
+  SchemaLookup findSchema(int schemaId, long observedNanos, boolean waitsForResponse) {
     if (!client.hasUrl()) {
       return new SchemaLookup.Failed("the setting schema_registry.url is empty");
     }
@@ -67,6 +68,9 @@ public final class SchemaRegistry implements AutoCloseable {
       if (request == null || isOutdated(request, observedNanos)) {
         request = startRequest(schemaId, request);
       }
+    }
+    if (waitsForResponse) {
+      return Futures.await(request.result);
     }
     if (request.previousFailure != null) {
       return request.result.getNow(request.previousFailure);

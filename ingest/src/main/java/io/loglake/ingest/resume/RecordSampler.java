@@ -130,6 +130,6 @@ final class RecordSampler implements AutoCloseable {
     options.put(TableOptions.EPOCH_UNIT, unit.name().toLowerCase(Locale.ROOT));
     return new RecordConverter(
         new TableDefinition(table.tableId(), table.name(), table.schema(), options),
-        RegistryDecoder.createForTable(registry, table));
+        new RegistryDecoder(registry, table, true));
   }
 }

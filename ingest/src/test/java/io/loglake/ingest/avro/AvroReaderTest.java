@@ -209,7 +209,10 @@ class AvroReaderTest {
       'string' | 01 | unexpected end
       {'type':'array','items':'null'} | feffffffffffffffff01 | over 2000000 values
       {'type':'array','items':'null'} | ffffffffffffffffff0100 | over 2000000 values
-      {'type':'array','items':'null'} | feff7f00 | over 4 MiB of text
+      {'type':'array','items':'null'} | feff7f00 | over 2 MiB of text
+      {'type':'bytes','logicalType':'big-decimal'} | 0804ff0104 | [-2.55]
+      {'type':'bytes','logicalType':'big-decimal'} | 0604ff0104 | wrong length
+      {'type':'bytes','logicalType':'big-decimal'} | 0e0201feffffff0f | scale of a decimal is over 400
       """)
   void decodesOrRejectsBytes(String type, String hex, String expectedText) {
     assertThat(convertBytes(type, hex)).asString().contains(expectedText);

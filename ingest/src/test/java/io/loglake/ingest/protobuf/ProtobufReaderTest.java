@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.DynamicMessage;
+import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.type.DataType;
 import io.loglake.ingest.registry.ConverterFixture;
 import io.loglake.ingest.registry.MockRegistry;
@@ -19,6 +20,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -228,6 +230,98 @@ class ProtobufReaderTest {
         .contains(expectedText);
   }
 
+  /** protoc numbers the nested types First, the entries of tags, Second, Third and Fourth. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      040000 | 0807 | [7, null, null, null]
+      040002 | 0807 | [null, 7, null, null]
+      040004 | 0807 | [null, 7, null, null]
+      040004 | 1007 | [null, null, 7, null]
+      040008 | 1007 | [null, null, null, 7]
+      06000402 | 0807 | [null, null, null, 7]
+      040006 | 1007 | can mean Outer.Third or Outer.Fourth
+      040004 | 1807 | can mean Outer.Second or Outer.Third
+      04000a | 1007 | index=5, count=4
+      """)
+  void selectsANestedMessageWhetherOrNotItsIndexCountsMaps(
+      String indexesHex, String messageHex, String expectedText) {
+    fixture.createTable(
+        "protobuf",
+        Stream.of("a", "b", "c", "d")
+            .map(name -> createColumn(name, DataType.INTEGER))
+            .toArray(ColumnDefinition[]::new));
+    int schemaId =
+        fixture.server.registerSchema(
+            "PROTOBUF",
+            """
+        syntax = "proto3";
+        message Outer {
+          message First { int32 a = 1; }
+          map<string, string> tags = 1;
+          message Second { int32 b = 1; map<int32, int32> m = 9; message Inner { int32 d = 1; } }
+          message Third { int32 c = 2; }
+          message Fourth { int32 d = 2; }
+        }
+        """);
+
+    assertThat(
+            fixture.convertRecord(
+                MockRegistry.addHeader(schemaId, HexFormat.of().parseHex(indexesHex + messageHex))))
+        .asString()
+        .contains(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      message A { optional group Value = 1 { optional int32 n = 2; } } | 0b10070c | [{"n":7}]
+      message A { repeated group Value = 1 { repeated int32 n = 2; } } | 0b0c0b100710080c | [[{"n":[]},{"n":[7,8]}]]
+      message A { oneof kind { group Value = 300 {} } } | e312e412 | [{}]
+      message A { optional group Value = 1 {} } | 0b1007 | does not match its schema
+      edition = "2023"; message A { int32 value = 1; } | `` | [null]
+      edition = "2023"; message A { int32 value = 1 [features.field_presence = IMPLICIT]; } | `` | [0]
+      edition = "2023"; option features.field_presence = IMPLICIT; message A { int32 value = 1; } | `` | [0]
+      edition = "2023"; message A { A value = 1 [features.message_encoding = DELIMITED]; } | 0b0b0c0c | [{"value":{}}]
+      """)
+  void readsGroupsAndEditions(String schema, String hex, String expectedText) {
+    fixture.createTable("protobuf", createColumn("value", DataType.VARCHAR));
+    byte[] descriptor = parseFirstMessage(schema).getFile().toProto().toByteArray();
+
+    for (String text : List.of(schema, Base64.getEncoder().encodeToString(descriptor))) {
+      int schemaId = fixture.server.registerSchema("PROTOBUF", text);
+      assertThat(fixture.convertRecord(addHeader(schemaId, HexFormat.of().parseHex(hex))))
+          .asString()
+          .contains(expectedText);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      userId: 'a' | a
+      USER_ID: 'c' userId: 'a' | c
+      user_id: 'b' userId: 'a' USER_ID: 'c' | b
+      """)
+  void fillsAColumnFromTheBestOfTheFieldsThatAreSet(String text, String expectedValue) {
+    fixture.createTable(
+        "protobuf",
+        createColumn("user_id", DataType.VARCHAR),
+        createPathColumn("copy", DataType.VARCHAR, "$.userId"));
+    String schema =
+        "message A { optional string userId = 1; optional string user_id = 2; optional string USER_ID = 3; }";
+
+    assertThat(fixture.convertRecord(encodeRecord(schema, text)))
+        .isEqualTo(List.of(expectedValue, "a"));
+  }
+
   @Test
   void readsProto2WithPublicImportsAndBase64Descriptors() {
     fixture.createTable(
@@ -260,8 +354,7 @@ class ProtobufReaderTest {
       textBlock =
           """
       message A { optional Absent value = 1; } | Absent
-      message A { optional group Value = 1 {} } | groups are not supported
-      edition = "2023"; message A { int32 value = 1; } | edition
+      edition = "1999"; message A { int32 value = 1; } | 1999
       """)
   void rejectsTheRecordsOfUnsupportedSchemas(String schema, String expectedReason) {
     fixture.createTable("protobuf", createColumn("value", DataType.VARCHAR));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.catalog.TableDefinitions;
+import io.loglake.core.config.Settings;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Vectors;
@@ -19,7 +20,15 @@ public final class ConverterFixture implements AutoCloseable {
   public final MockRegistry server = new MockRegistry();
 
   private final SchemaRegistry registry =
-      new SchemaRegistry(server.getUrl() + "/", "user", "secret");
+      new SchemaRegistry(
+          new Settings(
+              Map.of(
+                  "schema_registry.url",
+                  server.getUrl() + "/",
+                  "schema_registry.username",
+                  "user",
+                  "schema_registry.password",
+                  "secret")));
   private List<DataType> types;
   private RegistryDecoder decoder;
   private RecordConverter converter;
@@ -40,9 +49,17 @@ public final class ConverterFixture implements AutoCloseable {
   public void createTable(Map<String, String> options, ColumnDefinition... columns) {
     TableDefinition table = TableDefinitions.createTable(1, "events", List.of(columns), options);
     types = Arrays.stream(columns).map(ColumnDefinition::type).toList();
-    decoder = RegistryDecoder.createForTable(registry, table);
+    decoder = new RegistryDecoder(registry, table);
     converter = new RecordConverter(table, decoder);
     jsonConverter = new RecordConverter(table);
+  }
+
+  RecordConverter getConverter() {
+    return converter;
+  }
+
+  RegistryDecoder getDecoder() {
+    return decoder;
   }
 
   /** Returns the row as a list, or the reason for its rejection. Throws if the registry fails. */

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.loglake.core.Json;
+import io.loglake.core.config.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -54,6 +55,10 @@ public final class MockRegistry implements AutoCloseable {
 
   public String getUrl() {
     return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  public SchemaRegistry createClient() {
+    return new SchemaRegistry(new Settings(Map.of("schema_registry.url", getUrl())));
   }
 
   /** Returns the schema's id. The first is 1. */

@@ -5,9 +5,11 @@ import static io.loglake.ingest.registry.MockRegistry.addHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.core.config.Settings;
 import io.loglake.core.type.DataType;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -96,8 +98,8 @@ class SchemaRegistryTest {
 
   @Test
   void namesTheMissingSetting() {
-    try (SchemaRegistry registry = new SchemaRegistry("", "", "")) {
-      assertThat(registry.findSchema(1, 0))
+    try (SchemaRegistry registry = new SchemaRegistry(new Settings(Map.of()))) {
+      assertThat(registry.findSchema(1, 0, false))
           .isEqualTo(new SchemaLookup.Failed("the setting schema_registry.url is empty"));
     }
   }
