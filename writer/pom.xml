@@ -21,6 +21,13 @@
     </dependency>
     <dependency>
       <groupId>io.loglake</groupId>
+      <artifactId>loglake-ingest</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.loglake</groupId>
       <artifactId>loglake-kafka</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -3,9 +3,18 @@ package io.loglake.importer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.loglake.catalog.Checkpoint;
 import io.loglake.core.Json;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.TableDefinition;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Vectors;
 import io.loglake.importer.RandomColumns.ModelColumn;
+import io.loglake.ingest.CheckpointWriter;
+import io.loglake.ingest.json.RecordConverter;
+import io.loglake.ingest.registry.MockRegistry;
+import io.loglake.ingest.registry.RegistryDecoder;
 import io.loglake.writer.TestCluster;
 import java.io.BufferedWriter;
 import java.nio.file.Files;
@@ -39,21 +48,33 @@ class FieldMappingTest {
   /** Over 512 JSON records of one field order are parsed in groups. */
   private static final int RECORD_COUNT = 1500;
 
+  /** Every value of the second load is over this, which needs more than 32 bits. */
+  private static final long WIDE_BASE = 5_000_000_000L;
+
   private static TestCluster cluster;
   private static Connection duckDb;
+  private static MockRegistry registry;
 
   @TempDir private Path directory;
 
   private enum Format {
     JSON,
     SHUFFLED_JSON,
+    JSON_WITH_HEADER,
+    AVRO,
+    PROTOBUF,
     CSV,
-    PARQUET
+    PARQUET;
+
+    boolean isFromKafka() {
+      return this == JSON_WITH_HEADER || this == AVRO || this == PROTOBUF;
+    }
   }
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = new TestCluster(Map.of());
+    registry = new MockRegistry();
+    cluster = new TestCluster(Map.of("schema_registry.url", registry.getUrl()));
     duckDb = DriverManager.getConnection("jdbc:duckdb:");
   }
 
@@ -61,6 +82,7 @@ class FieldMappingTest {
   static void stopCluster() throws Exception {
     duckDb.close();
     cluster.close();
+    registry.close();
   }
 
   static Stream<Arguments> listCases() {
@@ -74,7 +96,39 @@ class FieldMappingTest {
   void fillsTheColumnsOfTheModel(int seed, Format format) throws Exception {
     Random random = new Random(new Random(seed).nextLong());
     String tableName = "t_%d_%d".formatted(seed, format.ordinal());
-    RandomColumns model = new RandomColumns(cluster.catalog, tableName, random);
+    RandomColumns model =
+        new RandomColumns(
+            cluster.catalog,
+            tableName,
+            format == Format.AVRO || format == Format.PROTOBUF ? format.name() : "json",
+            random);
+    Map<Object, List<Object>> expectedRows = new HashMap<>();
+
+    loadRecords(tableName, model, format, 0, random, expectedRows);
+    model.widenColumns(cluster.catalog, tableName);
+    loadRecords(tableName, model, format, WIDE_BASE, random, expectedRows);
+
+    List<Column> columns =
+        cluster.getTable(tableName).getDefinition().schema().columns().stream()
+            .filter(column -> !column.isHidden())
+            .toList();
+    for (List<Object> row : cluster.readRows(cluster.getFiles(tableName), columns)) {
+      assertThat(row)
+          .as("history=%s", model.history)
+          .isEqualTo(expectedRows.remove(row.getFirst()));
+    }
+    assertThat(expectedRows).isEmpty();
+  }
+
+  /** Saves records whose ids and values start at {@code base}, and adds to {@code expectedRows}. */
+  private void loadRecords(
+      String tableName,
+      RandomColumns model,
+      Format format,
+      long base,
+      Random random,
+      Map<Object, List<Object>> expectedRows)
+      throws Exception {
     List<String> fieldNames = new ArrayList<>();
     for (List<String> spellings : RandomColumns.SPELLINGS) {
       // CSV refuses two cells for one column.
@@ -85,26 +139,27 @@ class FieldMappingTest {
         fieldNames.add(name);
       }
     }
-    String directoryName = random.nextInt(3) == 0 ? model.drawElement(fieldNames) : "";
+    String directoryName =
+        random.nextInt(3) == 0 && !format.isFromKafka() ? model.drawElement(fieldNames) : "";
     // An export of the table has the columns' own names, which only JSON does not match.
     boolean isExport = random.nextInt(3) == 0 && format.compareTo(Format.CSV) >= 0;
     List<String> textNames = fieldNames.stream().filter(_ -> random.nextBoolean()).toList();
     List<Map<String, Object>> records = new ArrayList<>();
-    Map<Object, List<Object>> expectedRows = new HashMap<>();
-    for (long id = 0; id < RECORD_COUNT; id++) {
-      Map<String, Integer> values = new HashMap<>();
+    for (long id = base; id < base + RECORD_COUNT; id++) {
+      Map<String, Long> values = new HashMap<>();
       Stream.concat(fieldNames.stream(), RandomColumns.NESTED_PATHS.stream())
-          .forEach(name -> values.put(name, random.nextInt(20) == 0 ? null : random.nextInt(50)));
-      values.put(directoryName, 77);
+          .forEach(
+              name -> values.put(name, random.nextInt(20) == 0 ? null : base + random.nextInt(50)));
+      values.put(directoryName, 77L);
       Map<String, Object> record = new LinkedHashMap<>(Map.of("id", id));
       for (String name : fieldNames) {
-        Integer value = values.get(name);
+        Long value = values.get(name);
         record.put(name, value != null && textNames.contains(name) ? value.toString() : value);
       }
       record.remove(directoryName);
       List<Object> row = new ArrayList<>(List.of(id));
       for (ModelColumn column : model.listVisibleColumns()) {
-        Integer value = values.get(findSource(model, column, fieldNames));
+        Long value = values.get(findSource(model, column, fieldNames));
         row.add(value == null ? null : convertValue(value, column));
         if (isExport && column.path != null) {
           record.put(column.name, value);
@@ -116,28 +171,47 @@ class FieldMappingTest {
       records.add(record);
       expectedRows.put(id, row);
     }
-    Path parent = directoryName.isEmpty() ? directory : directory.resolve(directoryName + "=77");
+    if (format.isFromKafka()) {
+      saveKafkaRecords(tableName, format, records, textNames);
+      return;
+    }
+    Path root = directory.resolve("load-" + base);
+    Path parent = directoryName.isEmpty() ? root : root.resolve(directoryName + "=77");
     Path file = writeFile(Files.createDirectories(parent), format, records, random);
-
     FileImporter.Result result =
         new FileImporter(cluster.catalog, cluster.store, cluster.topics, _ -> {})
             .importFiles(
-                tableName,
-                List.of(format == Format.PARQUET ? directory : file),
-                ImportOptions.DEFAULTS);
+                tableName, List.of(format == Format.PARQUET ? root : file), ImportOptions.DEFAULTS);
+    assertThat(result)
+        .as("history=%s, directory=%s, record=%s", model.history, directoryName, records.getFirst())
+        .isEqualTo(new FileImporter.Result(RECORD_COUNT, 0, 0));
+  }
 
-    String description =
-        "history=%s, directory=%s, record=%s"
-            .formatted(model.history, directoryName, records.getFirst());
-    assertThat(result).as(description).isEqualTo(new FileImporter.Result(RECORD_COUNT, 0, 0));
-    List<Column> columns =
-        cluster.getTable(tableName).getDefinition().schema().columns().stream()
-            .filter(column -> !column.isHidden())
-            .toList();
-    for (List<Object> row : cluster.readRows(cluster.getFiles(tableName), columns)) {
-      assertThat(row).as(description).isEqualTo(expectedRows.remove(row.getFirst()));
+  /** Converts and commits {@code records} as a writer does. */
+  private static void saveKafkaRecords(
+      String tableName, Format format, List<Map<String, Object>> records, List<String> textNames)
+      throws Exception {
+    List<byte[]> values =
+        switch (format) {
+          case AVRO -> RegistryRecords.encodeAvro(registry, records);
+          case PROTOBUF -> RegistryRecords.encodeProtobuf(registry, records, textNames);
+          default -> RegistryRecords.encodeJson(records);
+        };
+    TableDefinition table = cluster.getTable(tableName).getDefinition();
+    var converter =
+        new RecordConverter(
+            table, new RegistryDecoder(cluster.topics.getSchemaRegistry(), table, true));
+    long startOffset = cluster.getTable(tableName).getRowCount();
+    long offset = startOffset;
+    for (byte[] value : values) {
+      converter.addRecord(value, 0, value.length, 0, offset++, 0);
     }
-    assertThat(expectedRows).isEmpty();
+    RecordConverter.Batches batches = converter.takeBatches();
+    assertThat(Vectors.toRows(List.of(DataType.VARCHAR), batches.rejectedRows())).isEmpty();
+    var writer = new CheckpointWriter(cluster.catalog, cluster.store, 64 << 20);
+    var range = new Checkpoint.SourceRange(0, startOffset, new SourcePosition("topic", offset, -1));
+    writer.commitCheckpoint(
+        writer.writeFiles(table, List.of(range), List.of(batches.rows()), List.of()));
   }
 
   /** Returns the field or the path that fills {@code column}, or null. */
@@ -147,22 +221,22 @@ class FieldMappingTest {
         : names.stream().filter(name -> model.findOwner(name) == column).findFirst().orElse(null);
   }
 
-  private static Object convertValue(int value, ModelColumn column) {
+  private static Object convertValue(long value, ModelColumn column) {
     return switch (column.type.kind()) {
-      case VARCHAR -> Integer.toString(value);
+      case VARCHAR -> Long.toString(value);
       case DOUBLE -> (double) value;
       case DECIMAL -> 100L * value;
-      default -> (long) value;
+      default -> value;
     };
   }
 
-  private static Map<String, Object> createNestedValue(Map<String, Integer> values) {
+  private static Map<String, Object> createNestedValue(Map<String, Long> values) {
     Map<String, Object> geo = new LinkedHashMap<>();
     geo.put("code", values.get("geo.code"));
     geo.put(
         "tags",
-        values.get("geo.tags[1]") instanceof Integer tag ? List.of(99, tag, 98) : List.of(99));
-    geo.put("city", values.get("geo.city.zip") instanceof Integer zip ? Map.of("zip", zip) : null);
+        values.get("geo.tags[1]") instanceof Long tag ? List.of(99L, tag, 98L) : List.of(99L));
+    geo.put("city", values.get("geo.city.zip") instanceof Long zip ? Map.of("zip", zip) : null);
     return geo;
   }
 

@@ -13,7 +13,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
-/** A table with a random history of ADD, RENAME and DROP COLUMN, and a model of the manual. */
+/**
+ * A table with a random history of ADD, RENAME, DROP and ALTER COLUMN, and a model of the manual.
+ */
 final class RandomColumns {
   /** The spellings of each field. */
   static final List<List<String>> SPELLINGS =
@@ -25,13 +27,15 @@ final class RandomColumns {
 
   static final List<String> NESTED_PATHS = List.of("geo.code", "geo.tags[1]", "geo.city.zip");
 
+  private static final DataType NARROW_DECIMAL = DataType.createDecimal(9, 2);
   private static final List<DataType> TYPES =
       List.of(
           DataType.BIGINT,
           DataType.INTEGER,
           DataType.VARCHAR,
           DataType.DOUBLE,
-          DataType.createDecimal(12, 2));
+          DataType.createDecimal(12, 2),
+          NARROW_DECIMAL);
 
   final List<ModelColumn> columns = new ArrayList<>();
   final List<String> history = new ArrayList<>();
@@ -46,10 +50,12 @@ final class RandomColumns {
     boolean isDropped;
   }
 
-  RandomColumns(Catalog catalog, String tableName, Random random) {
+  RandomColumns(Catalog catalog, String tableName, String format, Random random) {
     this.random = random;
     catalog.createTable(
-        tableName, List.of(new ColumnDefinition("id", DataType.BIGINT, false)), Map.of());
+        tableName,
+        List.of(new ColumnDefinition("id", DataType.BIGINT, false)),
+        Map.of("format", format));
     for (int stepCount = 4 + random.nextInt(16); history.size() < stepCount; ) {
       List<ModelColumn> visible = listVisibleColumns();
       int action = visible.isEmpty() ? 0 : random.nextInt(6);
@@ -74,6 +80,18 @@ final class RandomColumns {
           history.add("RENAME %s TO %s".formatted(oldName, name));
           catalog.changeDefinitions(batch -> batch.renameColumn(tableName, oldName, name));
         }
+      }
+    }
+  }
+
+  /** Widens the columns that files store in 32 bits. */
+  void widenColumns(Catalog catalog, String tableName) {
+    for (ModelColumn column : listVisibleColumns()) {
+      if (column.type.equals(DataType.INTEGER) || column.type.equals(NARROW_DECIMAL)) {
+        column.type =
+            column.type.equals(DataType.INTEGER) ? DataType.BIGINT : DataType.createDecimal(15, 2);
+        history.add("ALTER %s TYPE %s".formatted(column.name, column.type));
+        catalog.alterColumnType(tableName, column.name, column.type);
       }
     }
   }

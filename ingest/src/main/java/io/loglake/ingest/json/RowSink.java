@@ -1,13 +1,12 @@
 package io.loglake.ingest.json;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Fills one row from each record of a {@link SchemaReader}. */
 final class RowSink extends ValueSink {
@@ -62,8 +61,8 @@ final class RowSink extends ValueSink {
 
   private ValueSink[] matchNames(List<String> names) {
     List<FieldNames.Field> fields = names.stream().map(fieldNames::matchName).toList();
-    Multiset<@Nullable ColumnBuffer> columns =
-        HashMultiset.create(Lists.transform(fields, field -> field.column));
+    Multiset<ColumnBuffer> columns = HashMultiset.create();
+    fields.stream().flatMap(field -> Stream.ofNullable(field.column)).forEach(columns::add);
     ValueSink[] sinks =
         fields.stream()
             .map(

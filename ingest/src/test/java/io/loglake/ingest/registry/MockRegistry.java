@@ -1,10 +1,18 @@
 package io.loglake.ingest.registry;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.loglake.core.Json;
 import io.loglake.core.config.Settings;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -17,8 +25,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 
-/** The two read endpoints of a schema registry, on loopback. */
+/** The endpoints of a schema registry that LogLake and the serializers use, on loopback. */
 public final class MockRegistry implements AutoCloseable {
   private static final Response NOT_FOUND =
       new Response(404, "{\"error_code\":40403,\"message\":\"Schema not found\"}");
@@ -39,14 +49,34 @@ public final class MockRegistry implements AutoCloseable {
   public record Response(int status, String body) {}
 
   public MockRegistry() {
+    this(null);
+  }
+
+  private MockRegistry(SSLContext tlsContext) {
+    var address = new InetSocketAddress("127.0.0.1", 0);
     try {
-      server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+      server = tlsContext == null ? HttpServer.create(address, 0) : HttpsServer.create(address, 0);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+    if (server instanceof HttpsServer httpsServer) {
+      httpsServer.setHttpsConfigurator(new HttpsConfigurator(tlsContext));
     }
     server.createContext("/", this::handleRequest);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.start();
+  }
+
+  public static MockRegistry startWithTls(String certificateFile, String keyFile) {
+    try {
+      SslContext context =
+          SslContextBuilder.forServer(new File(certificateFile), new File(keyFile))
+              .sslProvider(SslProvider.JDK)
+              .build();
+      return new MockRegistry(((JdkSslContext) context).context());
+    } catch (SSLException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   public static byte[] addHeader(int schemaId, byte[] value) {
@@ -54,7 +84,9 @@ public final class MockRegistry implements AutoCloseable {
   }
 
   public String getUrl() {
-    return "http://127.0.0.1:" + server.getAddress().getPort();
+    return (server instanceof HttpsServer ? "https" : "http")
+        + "://127.0.0.1:"
+        + server.getAddress().getPort();
   }
 
   public SchemaRegistry createClient() {
@@ -96,14 +128,29 @@ public final class MockRegistry implements AutoCloseable {
     return new Response(200, body.toString());
   }
 
+  /** A POST registers or looks up the only version of a subject. */
+  private synchronized Response createReply(HttpExchange exchange) throws IOException {
+    String path = exchange.getRequestURI().getPath();
+    if (!exchange.getRequestMethod().equals("POST")) {
+      return responsesByPath.getOrDefault(path, NOT_FOUND);
+    }
+    String subjectPath = path.replaceFirst("/versions$", "");
+    if (!subjectPath.equals(path) && !responsesByPath.containsKey(path + "/1")) {
+      var body = (ObjectNode) Json.MAPPER.readTree(exchange.getRequestBody());
+      body.put("id", ++lastSchemaId).put("version", 1);
+      body.put("subject", subjectPath.substring("/subjects/".length()));
+      responsesByPath.put(path + "/1", new Response(200, body.toString()));
+      responsesByPath.put("/schemas/ids/" + lastSchemaId, new Response(200, body.toString()));
+    }
+    return responsesByPath.getOrDefault(subjectPath + "/versions/1", NOT_FOUND);
+  }
+
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       authorizations.add(exchange.getRequestHeaders().getFirst("Authorization"));
       Uninterruptibles.awaitUninterruptibly(responseLatch);
       Response response =
-          forcedResponse instanceof Response forced
-              ? forced
-              : responsesByPath.getOrDefault(exchange.getRequestURI().getPath(), NOT_FOUND);
+          forcedResponse instanceof Response forced ? forced : createReply(exchange);
       byte[] body = response.body.getBytes(StandardCharsets.UTF_8);
       exchange.sendResponseHeaders(response.status, body.length);
       exchange.getResponseBody().write(body);

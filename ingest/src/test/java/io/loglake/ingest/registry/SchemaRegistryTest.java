@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.core.config.Settings;
 import io.loglake.core.type.DataType;
+import io.loglake.testing.TestCertificates;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -101,6 +104,40 @@ class SchemaRegistryTest {
     try (SchemaRegistry registry = new SchemaRegistry(new Settings(Map.of()))) {
       assertThat(registry.findSchema(1, 0, false))
           .isEqualTo(new SchemaLookup.Failed("the setting schema_registry.url is empty"));
+    }
+  }
+
+  @Test
+  void trustsOnlyTheCertificatesOfTheCaFileForTheRightHost(@TempDir Path directory) {
+    String certificateFile = directory.resolve("certificate.pem").toString();
+    String otherFile = directory.resolve("other.pem").toString();
+    String keyFile = directory.resolve("key.pem").toString();
+    TestCertificates.createCertificate("other", otherFile, keyFile);
+    TestCertificates.createCertificate("registry", certificateFile, keyFile);
+    try (MockRegistry tlsServer = MockRegistry.startWithTls(certificateFile, keyFile)) {
+      tlsServer.registerSchema("AVRO", SCHEMA);
+      String url = tlsServer.getUrl();
+
+      for (SchemaLookup lookup :
+          List.of(
+              fetchSchema(url, ""),
+              fetchSchema(url, otherFile),
+              fetchSchema(url, directory.resolve("absent.pem").toString()),
+              fetchSchema(url.replace("127.0.0.1", "localhost"), certificateFile))) {
+        assertThat(lookup)
+            .isInstanceOf(SchemaLookup.Failed.class)
+            .asString()
+            .contains("schema_registry.tls_ca_file");
+      }
+      assertThat(tlsServer.authorizations).isEmpty();
+      assertThat(fetchSchema(url, certificateFile)).isInstanceOf(SchemaLookup.Parsed.class);
+    }
+  }
+
+  private static SchemaLookup fetchSchema(String url, String caFile) {
+    var settings = Map.of("schema_registry.url", url, "schema_registry.tls_ca_file", caFile);
+    try (SchemaRegistry registry = new SchemaRegistry(new Settings(settings))) {
+      return registry.findSchema(1, 0, true);
     }
   }
 
