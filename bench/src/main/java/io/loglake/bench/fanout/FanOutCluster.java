@@ -134,6 +134,10 @@ final class FanOutCluster implements AutoCloseable {
         catalog, services.get(nodeIndex), new MemoryObjectStore(), Settings.DEFAULTS);
   }
 
+  List<NodeInfo> getNodes() {
+    return nodes;
+  }
+
   String getAddress(int nodeIndex) {
     return servers.get(nodeIndex).getAddress();
   }

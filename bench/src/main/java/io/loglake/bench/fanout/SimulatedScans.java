@@ -31,10 +31,7 @@ import io.loglake.scan.task.ScanPredicates;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -54,30 +51,42 @@ final class SimulatedScans extends ScanService {
   private static final long LOOKUP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A new process does its first work this many times slower. */
+  private static final int UNCOMPILED_SLOWDOWN = 4;
+
+  private static final long UNCOMPILED_WORK_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   final LongAdder busyNanos = new LongAdder();
+  final LongAdder loadCount = new LongAdder();
   volatile double slowdown = 1;
 
   private final AtomicLong oversleptNanos = new AtomicLong();
+
+  /** The remaining work of the running prefetch, which scans pay for as they run. */
+  private final AtomicLong prefetchNanos = new AtomicLong();
+
   private final BlobService blobs;
   private final BlobObjectStore store;
   private final double nanosPerBucketMilli;
-  private final double shardMemoryShare;
-  private final Map<Shard, CompletableFuture<Boolean>> loadByShard = new ConcurrentHashMap<>();
+  private final SimulatedCache cache;
+
+  /** The work that this node does before its code is compiled. */
+  private final AtomicLong uncompiledNanos = new AtomicLong();
+
   private volatile Map<Long, DoubleSummaryStatistics> memorySharesByTable = Map.of();
 
-  /** {@code shardMemoryShare} is the share of the cache that one shard fills. */
   SimulatedScans(
       NodeContext node,
       Catalog catalog,
       RpcServer server,
       RpcClient rpc,
       double nanosPerBucketMilli,
-      double shardMemoryShare) {
+      int cachedShardCount) {
     super(node, new MemoryObjectStore());
     // The cache is unused, and its threads on every node would exceed the limit of a process.
     super.close();
     this.nanosPerBucketMilli = nanosPerBucketMilli;
-    this.shardMemoryShare = shardMemoryShare;
+    cache = new SimulatedCache(cachedShardCount);
     blobs =
         BlobService.start(node, BlobDisk.open(node), new EmptyDiskCatalog(), catalog, server, rpc);
     store = new BlobObjectStore(catalog, rpc, server.getAddress(), node.meterRegistry());
@@ -142,14 +151,18 @@ final class SimulatedScans extends ScanService {
         : findPredicates(snapshot, node.getChildren().getFirst());
   }
 
+  /** Makes this node like a new process: its cache is empty, and its code is not compiled. */
+  void resetNode() {
+    cache.clear();
+    uncompiledNanos.set(UNCOMPILED_WORK_NANOS);
+  }
+
   private void loadShard(Shard shard, QueryContext context) {
-    CompletableFuture<Boolean> load = new CompletableFuture<>();
-    CompletableFuture<Boolean> earlierLoad = loadByShard.putIfAbsent(shard, load);
-    if (earlierLoad == null) {
-      var _ = load.completeOnTimeout(true, SHARD_LOAD_NANOS, TimeUnit.NANOSECONDS);
+    if (!cache.readShard(shard)) {
+      loadCount.increment();
       readFiles(shard.buckets().start(), ReadPriority.SCAN, context);
+      holdCore(SHARD_LOAD_NANOS, context);
     }
-    context.await(Objects.requireNonNullElse(earlierLoad, load));
   }
 
   private void readFiles(int bucket, ReadPriority priority, QueryContext context) {
@@ -159,25 +172,33 @@ final class SimulatedScans extends ScanService {
   }
 
   private void holdCore(long costNanos, QueryContext context) {
-    long remainingNanos = costNanos - oversleptNanos.getAndSet(0);
+    long addedNanos =
+        Math.min(
+            costNanos / 2, prefetchNanos.getAndUpdate(nanos -> Math.max(0, nanos - costNanos / 2)));
+    long remainingNanos = costNanos + addedNanos - oversleptNanos.getAndSet(0);
     while (remainingNanos > 0) {
       context.checkCanceled();
       long startNanos = System.nanoTime();
-      LockSupport.parkNanos(Math.min(SLEEP_NANOS, (long) (remainingNanos * slowdown)));
+      double factor = slowdown * (uncompiledNanos.get() > 0 ? UNCOMPILED_SLOWDOWN : 1);
+      LockSupport.parkNanos(Math.min(SLEEP_NANOS, (long) (remainingNanos * factor)));
       long elapsedNanos = System.nanoTime() - startNanos;
       busyNanos.add(elapsedNanos);
-      remainingNanos -= (long) (elapsedNanos / slowdown);
+      remainingNanos -= (long) (elapsedNanos / factor);
+      uncompiledNanos.addAndGet(-(long) (elapsedNanos / factor));
     }
     oversleptNanos.addAndGet(-remainingNanos);
   }
 
   @Override
   public void setOwnedShards(TableSnapshot latest, List<Shard> owned, List<Shard> standby) {
-    owned.forEach(shard -> loadByShard.putIfAbsent(shard, CompletableFuture.completedFuture(true)));
+    if (cache.prefetchShards(owned)) {
+      loadCount.increment();
+      prefetchNanos.set(SHARD_LOAD_NANOS);
+    }
     memorySharesByTable =
         Map.of(
             latest.getDefinition().tableId(),
-            owned.stream().mapToDouble(_ -> shardMemoryShare).summaryStatistics());
+            owned.stream().mapToDouble(_ -> cache.getShardShare()).summaryStatistics());
   }
 
   @Override
@@ -187,7 +208,7 @@ final class SimulatedScans extends ScanService {
 
   @Override
   public boolean isWarm() {
-    return true;
+    return cache.isWarm();
   }
 
   @Override

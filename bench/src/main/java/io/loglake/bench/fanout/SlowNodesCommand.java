@@ -1,9 +1,11 @@
 package io.loglake.bench.fanout;
 
+import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.bench.common.MachineSpeed;
 import io.loglake.bench.common.MarkdownTable;
 import io.loglake.cli.SettingConsumer;
 import io.loglake.core.ErrorCode;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -61,6 +64,12 @@ final class SlowNodesCommand implements Callable<Integer> {
   private double speedSpread = 1;
 
   @Option(
+      names = "--weak-nodes",
+      description =
+          "Gives the nodes the unequal, changing speeds of bench peak --node-cpu, with this many weak neighbors. Default: constant speeds.")
+  private @Nullable Integer weakNodeCount;
+
+  @Option(
       names = "--cached-shards",
       description = "Shards that fit the cache of a node. Default: 20.")
   private int cachedShardCount = 20;
@@ -85,6 +94,7 @@ final class SlowNodesCommand implements Callable<Integer> {
   private Map<String, String> settings = new HashMap<>();
 
   private final List<SimulatedScans> nodes = new ArrayList<>();
+  private final List<DoubleSupplier> speeds = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
 
   /** What happens to 2% of the nodes, or to a zone. */
@@ -93,7 +103,10 @@ final class SlowNodesCommand implements Callable<Integer> {
     SLOW,
     LOSSY,
     PARTITIONED,
-    ZONE_DOWN
+    ZONE_DOWN,
+
+    /** The zone is down during the warm-up, and then returns as new processes. */
+    ZONE_RETURN
   }
 
   @Override
@@ -120,7 +133,7 @@ final class SlowNodesCommand implements Callable<Integer> {
             (node, catalog, server, rpc) -> {
               nodes.add(
                   new SimulatedScans(
-                      node, catalog, server, rpc, nanosPerBucketMilli, 1.0 / cachedShardCount));
+                      node, catalog, server, rpc, nanosPerBucketMilli, cachedShardCount));
               return nodes.getLast();
             },
             directory,
@@ -138,9 +151,11 @@ final class SlowNodesCommand implements Callable<Integer> {
               "Max (s)",
               "Lookup p99 (ms)",
               "Busy % by zone",
+              "Loads",
               "Pings/s a node",
               "Peers so far: median",
               "Max");
+      createSpeeds(cluster);
       faults.forEach(fault -> measureFault(cluster, fault, table));
       output.println(table);
       failures.stream().distinct().limit(10).forEach(output::println);
@@ -154,7 +169,9 @@ final class SlowNodesCommand implements Callable<Integer> {
   /** Measures every query that ends after the fault has begun. No client uses a faulty node. */
   private void measureFault(FanOutCluster cluster, Fault fault, MarkdownTable table) {
     List<Integer> faultyIndexes = selectFaultyIndexes(fault);
-    setHealthySpeeds(new SplittableRandom(1));
+    if (fault == Fault.ZONE_RETURN) {
+      faultyIndexes.forEach(index -> cluster.setState(index, NodeInfo.State.DOWN));
+    }
     SimulatedClients clients =
         new SimulatedClients(
             IntStream.range(0, nodeCount)
@@ -166,13 +183,14 @@ final class SlowNodesCommand implements Callable<Integer> {
     double pingsPerSecond;
     List<Long> busyPercents;
     try (clients) {
-      Uninterruptibles.sleepUninterruptibly(duration.dividedBy(2));
+      varySpeeds(duration.dividedBy(2), List.of());
       faultyIndexes.forEach(index -> injectFault(cluster, fault, index));
       clients.scanSeconds.clear();
       clients.lookupSeconds.clear();
       cluster.network.pingCount.reset();
       nodes.forEach(node -> node.busyNanos.reset());
-      Uninterruptibles.sleepUninterruptibly(duration);
+      nodes.forEach(node -> node.loadCount.reset());
+      varySpeeds(duration, fault == Fault.SLOW ? faultyIndexes : List.of());
       scansPerSecond = 1e9 * clients.scanSeconds.size() / duration.toNanos();
       pingsPerSecond = 1e9 * cluster.network.pingCount.sum() / duration.toNanos();
       busyPercents = IntStream.range(0, 3).mapToObj(this::computeBusyPercent).toList();
@@ -190,6 +208,7 @@ final class SlowNodesCommand implements Callable<Integer> {
         formatPercentile(clients.scanSeconds, 100),
         Math.round(1e3 * Quantiles.percentiles().index(99).compute(clients.lookupSeconds)),
         busyPercents,
+        nodes.stream().mapToLong(node -> node.loadCount.sum()).sum(),
         Math.round(pingsPerSecond / nodeCount),
         peerCounts[nodeCount / 2],
         peerCounts[nodeCount - 1]);
@@ -198,7 +217,7 @@ final class SlowNodesCommand implements Callable<Integer> {
   private List<Integer> selectFaultyIndexes(Fault fault) {
     return switch (fault) {
       case NONE -> List.of();
-      case ZONE_DOWN -> streamZone(2).boxed().toList();
+      case ZONE_DOWN, ZONE_RETURN -> streamZone(2).boxed().toList();
       case SLOW, LOSSY, PARTITIONED ->
           new SplittableRandom(fault.name().hashCode())
               .ints(0, nodeCount)
@@ -209,19 +228,39 @@ final class SlowNodesCommand implements Callable<Integer> {
     };
   }
 
-  private void setHealthySpeeds(SplittableRandom random) {
-    nodes.forEach(
-        node ->
-            node.slowdown = (1 + speedSpread) / 2 / (1 + (speedSpread - 1) * random.nextDouble()));
+  private void createSpeeds(FanOutCluster cluster) {
+    List<String> weakIds =
+        MachineSpeed.selectWeakNodeIds(
+            cluster.getNodes(), Objects.requireNonNullElse(weakNodeCount, 0));
+    SplittableRandom random = new SplittableRandom(1);
+    for (NodeInfo node : cluster.getNodes()) {
+      double speed = (1 + (speedSpread - 1) * random.nextDouble()) * 2 / (1 + speedSpread);
+      MachineSpeed machine = new MachineSpeed(node.nodeId(), weakIds.contains(node.nodeId()));
+      speeds.add(() -> weakNodeCount == null ? speed : speed * machine.drawSpeed());
+    }
+  }
+
+  /** Sets the speeds of the nodes every second. Blocks for {@code length}. */
+  private void varySpeeds(Duration length, List<Integer> slowIndexes) {
+    for (Duration rest = length; rest.isPositive(); rest = rest.minusSeconds(1)) {
+      for (int index = 0; index < nodeCount; index++) {
+        nodes.get(index).slowdown =
+            (slowIndexes.contains(index) ? SLOWDOWN : 1) / speeds.get(index).getAsDouble();
+      }
+      Uninterruptibles.sleepUninterruptibly(Comparators.min(rest, Duration.ofSeconds(1)));
+    }
   }
 
   private void injectFault(FanOutCluster cluster, Fault fault, int nodeIndex) {
     switch (fault) {
-      case NONE -> {}
-      case SLOW -> nodes.get(nodeIndex).slowdown = SLOWDOWN;
+      case NONE, SLOW -> {}
       case LOSSY -> cluster.network.lossyAddresses.add(cluster.getAddress(nodeIndex));
       case PARTITIONED -> cluster.network.partitionedAddresses.add(cluster.getAddress(nodeIndex));
       case ZONE_DOWN -> cluster.setState(nodeIndex, NodeInfo.State.DOWN);
+      case ZONE_RETURN -> {
+        nodes.get(nodeIndex).resetNode();
+        cluster.setState(nodeIndex, NodeInfo.State.UP);
+      }
     }
   }
 

@@ -1,21 +1,20 @@
 package io.loglake.bench.history;
 
+import static io.loglake.bench.common.NodeFaults.requireEffect;
+
 import io.loglake.bench.common.Benchmarks;
+import io.loglake.bench.common.NodeFaults;
 import io.loglake.bench.common.ProfileTables;
-import io.loglake.bench.common.ZonedNodes;
 import io.loglake.bench.load.ErrorLog;
 import io.loglake.bench.load.Schedule;
 import io.loglake.bench.table.BenchmarkTable;
-import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.server.local.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +23,6 @@ import org.jspecify.annotations.Nullable;
  * @param localCluster null if the nodes are on other machines, where the operator injects faults
  */
 record EventInjector(BenchmarkTable table, @Nullable LocalCluster localCluster, ErrorLog errors) {
-  /** Not the zone of the first nodes, which may be the only ones of their roles. */
-  private static final int FAILED_ZONE_INDEX = 1;
-
-  /** Pauses process $1 for 45 of every 50 ms. It ends with its input, so also with this process. */
-  private static final String THROTTLE_SCRIPT =
-      "while kill -STOP $1; do read -t 0.045; kill -CONT $1; read -t 0.005; (($? > 128)) || break; done";
-
   void runEvent(Schedule.Event event) {
     EventKind kind = EventKind.valueOf(event.name());
     Benchmarks.sleepUntil(event.startMillis());
@@ -89,40 +81,13 @@ record EventInjector(BenchmarkTable table, @Nullable LocalCluster localCluster, 
 
   private void throttleNode(long endMillis) throws IOException {
     if (localCluster != null) {
-      Optional<ProcessHandle> node = localCluster.findProcess("query-1");
-      requireEffect(node.isPresent(), "Node query-1 is not running");
-      Process throttle =
-          new ProcessBuilder(
-                  "setsid",
-                  "bash",
-                  "-c",
-                  THROTTLE_SCRIPT,
-                  "throttle",
-                  Long.toString(node.orElseThrow().pid()))
-              .start();
-      Benchmarks.sleepUntil(endMillis);
-      requireEffect(throttle.isAlive(), "Node query-1 has exited");
-      throttle.getOutputStream().close();
-      throttle.onExit().join();
+      new NodeFaults(localCluster).throttleNode(endMillis);
     }
   }
 
   private void killZone(long restartMillis) {
     if (localCluster != null) {
-      List<String> nodeIds =
-          localCluster.getNodeIds().stream()
-              .filter(nodeId -> ZonedNodes.getZoneIndex(nodeId) == FAILED_ZONE_INDEX)
-              .toList();
-      requireEffect(!nodeIds.isEmpty(), "The cluster has only one zone");
-      localCluster.killNodes(nodeIds);
-      Benchmarks.sleepUntil(restartMillis);
-      localCluster.launchNodes(nodeIds);
-    }
-  }
-
-  private static void requireEffect(boolean condition, String message) {
-    if (!condition) {
-      throw new LogLakeException(ErrorCode.UNAVAILABLE, message);
+      new NodeFaults(localCluster).killZone(restartMillis);
     }
   }
 }

@@ -5,6 +5,7 @@ import io.loglake.bench.common.Latencies;
 import io.loglake.bench.oracle.Sample;
 import io.loglake.bench.query.Dataset;
 import io.loglake.bench.query.WorkloadQuery.QueryClass;
+import io.loglake.query.trace.QueryTrace;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,6 +19,7 @@ import java.util.stream.Collectors;
  *     measured time
  * @param maxCacheBytes by cache gauge, the largest sum over all nodes
  * @param finalMergeMillis the commit times of merges above level 1
+ * @param traces those of all coordinators: of each scan, and of a sample of the lookups
  * @param errors by SQLSTATE or source, a count and the first message
  */
 public record LoadResult(
@@ -36,6 +38,7 @@ public record LoadResult(
     Map<String, Map<String, Double>> counterDeltas,
     Map<String, Double> maxCacheBytes,
     List<Long> finalMergeMillis,
+    List<TimedTrace> traces,
     List<Sample> samples,
     Map<String, ErrorCount> errors) {
   /** {@code freshness} is the time from a record's acknowledgement to its commit. */
@@ -61,6 +64,7 @@ public record LoadResult(
         List.of(),
         Map.of(),
         Map.of(),
+        List.of(),
         List.of(),
         samples,
         Map.of());
@@ -130,6 +134,10 @@ public record LoadResult(
       long liveFileCount,
       long createdFileCount,
       int liveNodeCount) {}
+
+  /** {@code endMillis} is on the clock of part 0. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record TimedTrace(long endMillis, QueryTrace trace) {}
 
   public record ErrorCount(long count, String firstMessage) {
     public ErrorCount addCount(ErrorCount other) {

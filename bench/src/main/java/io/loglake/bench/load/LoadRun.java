@@ -42,10 +42,12 @@ public final class LoadRun {
     var quietTables =
         new QuietTablesLoad(table, part.index == 0 ? options.quietTableCount : 0, errors);
     quietTables.createTables(urls);
-    IngestLoad ingest = new IngestLoad(table, part, options.ingestFactor, errors);
+    IngestLoad ingest =
+        new IngestLoad(table, part, options.ingestFactor * traffic.getMaxIngestFactor(), errors);
     // A poll that waited for a dead machine would make all records look stale.
     List<String> pollUrls = urls.stream().map(url -> url + "&socketTimeout=5").toList();
     ClusterMonitor monitor = new ClusterMonitor(table);
+    TraceCollector traces = new TraceCollector(table.getCluster());
     AnswerSampler sampler =
         new AnswerSampler(dataset, traffic, (double) options.sampleCount / part.count, errors);
     try (QueryLoad queries =
@@ -87,6 +89,7 @@ public final class LoadRun {
             tasks,
             () -> monitor.recordTable(schedule),
             () -> monitor.recordCounters(schedule),
+            () -> traces.recordTraces(schedule),
             () -> monitor.recordCacheSizes(schedule));
       }
       var quietResult = executor.submit(() -> quietTables.runLoad(schedule));
@@ -107,6 +110,7 @@ public final class LoadRun {
           monitor.getCounterDeltas(),
           monitor.getMaxCacheBytes(),
           monitor.getFinalMergeMillis(),
+          traces.getTraces(),
           sampler.getSamples(),
           errors.getErrors());
     }

@@ -22,8 +22,12 @@ public record Schedule(
     double ingestFactor,
     double scansPerSecond,
     List<Event> events) {
-  /** The time of one disturbance. */
-  public record Event(String name, long startMillis, long endMillis) {}
+  /** The time of one disturbance, during which {@code ingestFactor} multiplies the ingest rate. */
+  public record Event(String name, long startMillis, long endMillis, double ingestFactor) {
+    public Event(String name, long startMillis, long endMillis) {
+      this(name, startMillis, endMillis, 1);
+    }
+  }
 
   public static Schedule create(long startMillis, long startArrivalMillis, LoadOptions options) {
     long measureStartMillis = startMillis + options.warmup.toMillis();
@@ -77,8 +81,22 @@ public record Schedule(
   }
 
   long getArrivalMillis(long wallMillis) {
-    return startArrivalMillis
-        + (long) ((Math.clamp(wallMillis, startMillis, endMillis) - startMillis) * ingestFactor);
+    double elapsedMillis = (double) (Math.clamp(wallMillis, startMillis, endMillis) - startMillis);
+    for (Event event : events) {
+      elapsedMillis +=
+          (event.ingestFactor - 1)
+              * (Math.clamp(wallMillis, event.startMillis, event.endMillis) - event.startMillis);
+    }
+    return startArrivalMillis + (long) (elapsedMillis * ingestFactor);
+  }
+
+  public boolean isDuringEvent(String name, long wallMillis) {
+    return events.stream()
+        .anyMatch(
+            event ->
+                event.name.equals(name)
+                    && wallMillis >= event.startMillis
+                    && wallMillis < event.endMillis);
   }
 
   public boolean isMeasured(long wallMillis) {

@@ -16,6 +16,11 @@ public interface Traffic {
   /** Adds this benchmark's phases to {@code schedule}. */
   Schedule extendSchedule(Schedule schedule);
 
+  /** Returns the largest factor by which an event multiplies the ingest rate. */
+  default double getMaxIngestFactor() {
+    return 1;
+  }
+
   /** Returns the share of {@code --samples} of each class. */
   Map<QueryClass, Double> getSampleShares();
 

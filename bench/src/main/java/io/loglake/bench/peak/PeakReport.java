@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.loglake.bench.common.Latencies;
 import io.loglake.bench.load.LoadResult;
 import io.loglake.bench.load.LoadResult.QueryTiming;
+import io.loglake.bench.load.Schedule;
 import io.loglake.bench.oracle.PartialAnswer;
 import io.loglake.bench.query.WorkloadQuery.QueryClass;
 import io.loglake.bench.report.RunSummary;
+import io.loglake.bench.report.TimeBreakdown;
 import java.util.List;
 import java.util.Map;
 
@@ -14,6 +16,7 @@ import java.util.Map;
  * The merged result of a run. Times are seconds.
  *
  * @param scanP99Seconds the worse of the funnel and the campaign p99
+ * @param time where the time of the normal phase went
  * @param longScans the scans of more than half the starting rows: 10 billion at full scale
  */
 record PeakReport(
@@ -26,6 +29,8 @@ record PeakReport(
     Latencies heavyScans,
     Map<String, Latencies> variedByShape,
     Phases phases,
+    TimeBreakdown time,
+    List<EventReport> events,
     LoadResult.QuietTables quietTables,
     @JsonUnwrapped RunSummary run) {
   static PeakReport create(List<LoadResult> parts, List<List<PartialAnswer>> oracleParts) {
@@ -34,6 +39,10 @@ record PeakReport(
     Latencies funnel = QueryTiming.summarizeClass(queries, QueryClass.FUNNEL);
     Latencies campaign = QueryTiming.summarizeClass(queries, QueryClass.CAMPAIGN);
     long halfRowCount = first.dataset().estimateRowCount(first.dataset().historyMillis() / 2);
+    Schedule schedule = first.schedule();
+    List<QueryTiming> allQueries = parts.stream().flatMap(part -> part.queries().stream()).toList();
+    Phases phases = Phases.create(schedule, allQueries, first.tableStates());
+    Phases.Timeline timeline = new Phases.Timeline(allQueries, schedule.startMillis());
     return new PeakReport(
         Math.max(funnel.p99(), campaign.p99()),
         funnel,
@@ -49,10 +58,14 @@ record PeakReport(
         QueryTiming.summarizeClass(queries, QueryClass.VARIED_LOOKUP),
         QueryTiming.summarizeClass(queries, QueryClass.LONG_SCAN),
         QueryTiming.summarizeShapes(queries),
-        Phases.create(
-            first.schedule(),
-            parts.stream().flatMap(part -> part.queries().stream()).toList(),
-            first.tableStates()),
+        phases,
+        TimeBreakdown.create(
+            first.traces(),
+            schedule.measureStartMillis(),
+            schedule.startMillis() + 1000 * phases.normal().endSeconds()),
+        schedule.events().stream()
+            .map(event -> EventReport.create(parts, timeline, event))
+            .toList(),
         first.quietTables(),
         RunSummary.create(parts, oracleParts, List.of(QueryClass.FUNNEL, QueryClass.CAMPAIGN)));
   }

@@ -7,6 +7,7 @@ import io.loglake.bench.load.LoadResult;
 import io.loglake.bench.load.LoadStep;
 import io.loglake.bench.load.RunFiles;
 import io.loglake.bench.load.RunOptions;
+import io.loglake.bench.load.Schedule;
 import io.loglake.bench.table.Backfill;
 import io.loglake.bench.table.BackfillOptions;
 import io.loglake.bench.table.BenchmarkTable;
@@ -15,6 +16,7 @@ import io.loglake.bench.table.TableOption;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.local.ClusterLocation;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,7 +66,22 @@ final class PeakSteps {
       Benchmarks.requireValid(
           !table.getDataset().hasDailyCycle(),
           "Expected a --table that bench peak backfill created");
-      return traffic.runLoad(table, options, part, startMillis, _ -> {});
+      return traffic.runLoad(
+          table, options, part, startMillis, (schedule, _) -> printEvents(schedule));
+    }
+
+    /** The operator injects the faults of a cluster on other machines. */
+    private static void printEvents(Schedule schedule) {
+      schedule
+          .events()
+          .forEach(
+              event ->
+                  Benchmarks.printProgress(
+                      "Event %s runs from %s to %s"
+                          .formatted(
+                              PeakEvent.valueOf(event.name()),
+                              Instant.ofEpochMilli(event.startMillis()),
+                              Instant.ofEpochMilli(event.endMillis()))));
     }
   }
 

@@ -3,6 +3,7 @@ package io.loglake.bench.peak;
 import com.google.common.collect.Iterables;
 import io.loglake.bench.common.Benchmarks;
 import io.loglake.bench.common.Part;
+import io.loglake.bench.load.ErrorLog;
 import io.loglake.bench.load.LoadOptions;
 import io.loglake.bench.load.LoadResult;
 import io.loglake.bench.load.LoadRun;
@@ -18,10 +19,12 @@ import io.loglake.bench.table.BenchmarkTable;
 import io.loglake.workload.analysis.AnalysisKind;
 import io.loglake.workload.varied.ShapeSet;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -66,10 +69,26 @@ final class PeakTraffic implements Traffic {
           "Start the varied and heavy clients this long into the measured time, to compare the other classes with and without them. Default: with the warm-up.")
   @Nullable Duration variedDelay;
 
+  @Option(
+      names = "--events",
+      split = ",",
+      paramLabel = "EVENT",
+      description = "Disturbances that follow the measured time, of ${COMPLETION-CANDIDATES}.")
+  private List<PeakEvent> events = List.of();
+
+  @Option(
+      names = "--event-duration",
+      paramLabel = "T",
+      description =
+          "Length of each event. A zone is down this long, and then measured as long again. Default: 3m.")
+  private Duration eventDuration = Duration.ofMinutes(3);
+
   /** Set while the load runs. */
   private @Nullable String heavyUserInfo;
 
   void validate(LoadOptions options) {
+    Benchmarks.requireValid(
+        eventDuration.toSeconds() >= 1, "Expected --event-duration of at least 1s");
     Benchmarks.requireValid(
         scanClientCount >= 0 && variedClientCount >= 0 && heavyClientCount >= 0,
         "Expected --scan-clients >= 0, --varied-clients >= 0 and --heavy-clients >= 0");
@@ -86,16 +105,10 @@ final class PeakTraffic implements Traffic {
       LoadOptions options,
       Part part,
       long startMillis,
-      Consumer<Schedule> scheduleListener) {
+      BiConsumer<Schedule, ErrorLog> scheduleListener) {
     try (SqlUsers users = new SqlUsers(table, 0, part.index == 0 && heavyClientCount > 0 ? 1 : 0)) {
       heavyUserInfo = Iterables.getFirst(users.listCredentials(), null);
-      return LoadRun.runLoad(
-          table,
-          options,
-          this,
-          part,
-          startMillis,
-          (schedule, _) -> scheduleListener.accept(schedule));
+      return LoadRun.runLoad(table, options, this, part, startMillis, scheduleListener);
     }
   }
 
@@ -141,7 +154,22 @@ final class PeakTraffic implements Traffic {
   }
 
   @Override
-  public Schedule extendSchedule(Schedule schedule) {
+  public double getMaxIngestFactor() {
+    return events.stream().mapToDouble(event -> event.ingestFactor).max().orElse(1);
+  }
+
+  @Override
+  public Schedule extendSchedule(Schedule normalSchedule) {
+    List<Schedule.Event> scheduledEvents = new ArrayList<>();
+    long startMillis = normalSchedule.endMillis();
+    for (PeakEvent event : new TreeSet<>(events)) {
+      long endMillis =
+          startMillis + eventDuration.toMillis() * (event == PeakEvent.ZONE_DOWN ? 2 : 1);
+      scheduledEvents.add(
+          new Schedule.Event(event.name(), startMillis, endMillis, event.ingestFactor));
+      startMillis = endMillis;
+    }
+    Schedule schedule = normalSchedule.withOpenLoop(0, scheduledEvents);
     return variedClientCount + heavyClientCount == 0
         ? schedule
         : schedule.withVariedStart(

@@ -59,7 +59,7 @@ record Phases(
     }
   }
 
-  private record Timeline(List<QueryTiming> queries, long originMillis) {
+  record Timeline(List<QueryTiming> queries, long originMillis) {
     Phase summarizeRange(long startMillis, long endMillis) {
       Map<QueryClass, List<QueryTiming>> started =
           queries.stream()
@@ -98,6 +98,13 @@ record Phases(
           .mapToObj(millis -> summarizeRange(millis, Math.min(endMillis, millis + windowMillis)));
     }
 
+    double findWorstMinuteRate(long startMillis, long endMillis) {
+      return streamWindows(startMillis, endMillis, MINUTE_MILLIS)
+          .mapToDouble(Phase::scansPerSecond)
+          .min()
+          .orElseThrow();
+    }
+
     double findFirstEndSeconds(QueryClass queryClass) {
       return queries.stream()
           .filter(timing -> timing.queryClass() == queryClass && timing.failure().isEmpty())
@@ -109,11 +116,12 @@ record Phases(
 
   static Phases create(Schedule schedule, List<QueryTiming> queries, List<TableState> states) {
     Timeline timeline = new Timeline(queries, schedule.startMillis());
-    long endMillis = schedule.endMillis();
+    long endMillis = schedule.getNormalEndMillis();
     long outageStartMillis = endMillis;
     long outageEndMillis = endMillis;
     for (int index = 1; index < states.size(); index++) {
-      if (states.get(index).liveNodeCount() < states.getFirst().liveNodeCount()) {
+      if (states.get(index).liveNodeCount() < states.getFirst().liveNodeCount()
+          && states.get(index).timeMillis() < endMillis) {
         outageStartMillis =
             Math.clamp(
                 states.get(index - 1).timeMillis() - DETECTION_MILLIS,
@@ -134,11 +142,7 @@ record Phases(
         timeline.summarizeRange(schedule.measureStartMillis(), normalEndMillis),
         timeline.summarizeRange(normalEndMillis, outageStartMillis),
         timeline.summarizeRange(outageStartMillis, outageEndMillis),
-        timeline
-            .streamWindows(outageStartMillis, outageEndMillis, MINUTE_MILLIS)
-            .mapToDouble(Phase::scansPerSecond)
-            .min()
-            .orElseThrow(),
+        timeline.findWorstMinuteRate(outageStartMillis, outageEndMillis),
         Math.max(
             timeline.findFirstEndSeconds(QueryClass.FUNNEL),
             timeline.findFirstEndSeconds(QueryClass.CAMPAIGN)),
@@ -150,15 +154,16 @@ record Phases(
             .orElse(Double.isNaN(settledP99) ? Double.NaN : Double.POSITIVE_INFINITY),
         LongStream.iterate(
                 schedule.startMillis(),
-                millis -> millis < endMillis,
+                millis -> millis < schedule.endMillis(),
                 millis -> millis + MINUTE_MILLIS)
             .mapToObj(
                 millis ->
-                    timeline.summarizeRange(millis, Math.min(endMillis, millis + MINUTE_MILLIS)))
+                    timeline.summarizeRange(
+                        millis, Math.min(schedule.endMillis(), millis + MINUTE_MILLIS)))
             .toList());
   }
 
-  MarkdownTable formatTable() {
+  MarkdownTable formatTable(List<EventReport> events) {
     MarkdownTable table =
         new MarkdownTable(
             "Phase",
@@ -171,6 +176,7 @@ record Phases(
     addRow(table, "normal", normal);
     addRow(table, "with varied or heavy clients", withVaried);
     addRow(table, "outage", outage);
+    events.forEach(event -> addRow(table, event.event().toString(), event.phase()));
     minutes.forEach(minute -> addRow(table, "minute " + (minute.startSeconds() / 60 + 1), minute));
     return table;
   }

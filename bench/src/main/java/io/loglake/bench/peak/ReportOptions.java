@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,8 +39,12 @@ final class ReportOptions {
   void publishReport(PeakReport report, @Nullable Path directory) throws IOException {
     String text =
         formatTable(report)
-            + report.phases().formatTable()
+            + report.phases().formatTable(report.events())
             + "\n"
+            + report.time().formatTable("normal")
+            + report.events().stream()
+                .map(event -> event.time().formatTable(event.event().toString()))
+                .collect(Collectors.joining())
             + formatVariedShapes(report)
             + (report.heavyScans().count() == 0
                 ? ""
@@ -56,33 +62,42 @@ final class ReportOptions {
     TargetTable table = new TargetTable();
     addSteadyRows(table, report);
     addScenarioRows(table, report);
+    addEventRows(table, report);
     return "Scan p99, the worse of funnel and campaign: %s\n\n%s\n"
         .formatted(Latencies.formatSeconds(report.scanP99Seconds()), table);
   }
 
   private static void addSteadyRows(TargetTable table, PeakReport report) {
-    boolean hadNodesDown = report.run().minLiveNodeCount() < report.run().nodeCount();
+    boolean hadNodesDown =
+        report.phases().outage().endSeconds() > report.phases().outage().startSeconds();
     for (var scan :
         List.of(Map.entry("Funnel", report.funnel()), Map.entry("Campaign", report.campaign()))) {
       Latencies latencies = scan.getValue();
       table.addRow(
           scan.getKey() + " p50 / p99 / max",
           true,
-          Target.ofSeconds(latencies.p50(), 2, 1),
-          Target.ofSeconds(latencies.p99(), 4, 2.5),
-          Target.ofSeconds(latencies.max(), 15, 8));
+          Target.ofSeconds(latencies.p50(), 1.5, 0.75),
+          Target.ofSeconds(latencies.p99(), 3, 1.5),
+          Target.ofSeconds(latencies.max(), 8, 4));
     }
-    table.addRow("Scans a second", true, Target.ofCount(report.run().scansPerSecond(), 150, 300));
+    table.addRow("Scans a second", true, Target.ofCount(report.run().scansPerSecond(), 200, 400));
+    table.addRow(
+        "The long tail of a typical scan, over its latency",
+        true,
+        Target.ofShare(report.time().longTailShare(), 0.35, 0.2));
     table.addRow("Lookup p99", true, Target.ofSeconds(report.run().lookup().p99(), 0.1, 0.05));
     table.addRow(
         "Kafka acknowledgement to queryable, worst partition, p99",
         !hadNodesDown,
         Target.ofSeconds(report.run().freshness().p99(), 20, 10));
+    Optional<Latencies> outageFreshness =
+        findEvent(report, PeakEvent.ZONE_DOWN).map(EventReport::freshness);
+    Latencies freshness = outageFreshness.orElse(report.run().freshness());
     table.addRow(
         "The same with nodes down, p99 / max",
-        hadNodesDown,
-        Target.ofSeconds(report.run().freshness().p99(), 60, 30),
-        Target.ofSeconds(report.run().freshness().max(), 300, 300));
+        hadNodesDown || outageFreshness.isPresent(),
+        Target.ofSeconds(freshness.p99(), 60, 30),
+        Target.ofSeconds(freshness.max(), 300, 300));
     table.addRow(
         "Files created a day", true, Target.ofCount(report.run().filesPerDay(), 300_000, 100_000));
   }
@@ -120,11 +135,6 @@ final class ReportOptions {
         Target.ofRatio(varied.campaign().p99() / normal.campaign().p99(), 1.5, 1.2),
         Target.ofRatio(varied.lookup().p99() / normal.lookup().p99(), 1.5, 1.2));
     table.addRow(
-        "Outage over normal: scan p99 / scans of the worst minute",
-        true,
-        Target.ofRatio(phases.outage().computeScanP99() / normal.computeScanP99(), 2.5, 1.7),
-        Target.ofRatio(phases.worstMinuteScansPerSecond() / normal.scansPerSecond(), 0.5, 0.62));
-    table.addRow(
         "Cold start: first scans / p99 within 1.5x of normal",
         hadColdStart,
         Target.ofSeconds(phases.firstScansSeconds(), 30, 15),
@@ -142,7 +152,46 @@ final class ReportOptions {
     table.addRow(
         "1,000 one-core nodes, same load: scan p99",
         report.run().nodeCount() >= 900,
-        Target.ofSeconds(report.scanP99Seconds(), 8, 2.5));
+        Target.ofSeconds(report.scanP99Seconds(), 4, 1.5));
+  }
+
+  /** An outage is that of the event, else any that occurred in the measured time. */
+  private static void addEventRows(TargetTable table, PeakReport report) {
+    Phases phases = report.phases();
+    Optional<EventReport> outage = findEvent(report, PeakEvent.ZONE_DOWN);
+    Optional<EventReport> sale = findEvent(report, PeakEvent.SALE);
+    table.addRow(
+        "One node slowed 10 times: scan p99 over normal",
+        true,
+        Target.ofRatio(
+            getScanP99(findEvent(report, PeakEvent.SLOW_NODE)) / phases.normal().computeScanP99(),
+            2,
+            1.3));
+    table.addRow(
+        "Outage and return: scan p99 / scans of the worst minute over normal",
+        true,
+        Target.ofSeconds(
+            outage.map(EventReport::phase).orElse(phases.outage()).computeScanP99(), 8, 4),
+        Target.ofShare(
+            outage
+                    .map(EventReport::worstMinuteScansPerSecond)
+                    .orElse(phases.worstMinuteScansPerSecond())
+                / phases.normal().scansPerSecond(),
+            0.5,
+            0.62));
+    table.addRow(
+        "A sale: scan p99 / freshness p99",
+        true,
+        Target.ofSeconds(getScanP99(sale), 6, 3),
+        Target.ofSeconds(sale.map(event -> event.freshness().p99()).orElse(Double.NaN), 30, 15));
+  }
+
+  private static Optional<EventReport> findEvent(PeakReport report, PeakEvent kind) {
+    return report.events().stream().filter(event -> event.event() == kind).findFirst();
+  }
+
+  private static double getScanP99(Optional<EventReport> event) {
+    return event.map(present -> present.phase().computeScanP99()).orElse(Double.NaN);
   }
 
   private static String formatVariedShapes(PeakReport report) {

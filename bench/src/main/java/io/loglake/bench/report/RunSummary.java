@@ -122,7 +122,7 @@ public record RunSummary(
         (double) startState.sizeBytes() / startState.rowCount(),
         QueryTiming.summarizeClass(queries, QueryClass.LOOKUP),
         queries.stream().filter(timing -> timing.retryCount() > 0).count(),
-        summarizeFreshness(parts, schedule),
+        summarizeFreshness(parts, schedule.measureStartMillis(), schedule.endMillis()),
         scansPerSecond,
         finishedCounts.getOrDefault(QueryClass.LOOKUP, 0L) / seconds,
         queryCores / scansPerSecond,
@@ -201,10 +201,14 @@ public record RunSummary(
         .toList();
   }
 
-  private static Latencies summarizeFreshness(List<LoadResult> parts, Schedule schedule) {
+  /** Returns that of the worst partition, for the records that were acknowledged in a range. */
+  public static Latencies summarizeFreshness(
+      List<LoadResult> parts, long startMillis, long endMillis) {
     return parts.stream()
         .flatMap(part -> part.probes().stream())
-        .filter(probe -> schedule.isMeasured(probe.acknowledgedMillis()))
+        .filter(
+            probe ->
+                probe.acknowledgedMillis() >= startMillis && probe.acknowledgedMillis() < endMillis)
         .collect(Collectors.groupingBy(FreshnessProbe::partition))
         .values()
         .stream()

@@ -75,6 +75,7 @@ class HistoryReportTest {
             Map.of(),
             List.of(),
             List.of(),
+            List.of(),
             Map.of());
     return new HistoryReportOptions()
         .formatReport(HistoryReport.create(List.of(result), List.of()))

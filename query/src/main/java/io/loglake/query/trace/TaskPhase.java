@@ -3,7 +3,7 @@ package io.loglake.query.trace;
 /** The parts of the time from the start of a query to the reply of one of its tasks. */
 public enum TaskPhase {
   /** Planning, earlier stages and attempts, and the transfer of the request. */
-  REQUEST("sending the request"),
+  REQUEST("waiting for its task"),
 
   /** Decoding the request and waiting for its snapshot. */
   START("starting the task"),
