@@ -95,6 +95,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [When a cursor ends](design/cursor-lifetimes.md)
 - [Data tools and event functions](design/data-tools.md)
 - [DELETE selects row ids and rewrites their files](design/delete.md)
+- [A funnel builder and a lasting sign-in in the console](design/funnel-builder.md)
 - [Functions: matching PostgreSQL](design/function-semantics.md)
 - [The planner tells the console which columns are a funnel](design/funnel-chart-roles.md)
 - [JSON numbers, Iceberg schema ids and restricted time travel](design/http-and-iceberg-contracts.md)

@@ -1,17 +1,18 @@
-// Calls to the HTTP API. The credentials live in this page's memory only.
+// Calls to the HTTP API. The password is exchanged for a session token and is never stored.
 
 /** @typedef {{name: string, type: string}} Column */
 /** @typedef {{level_column: number, step_count: number, count_columns: number[], group_columns: number[]}} FunnelLayout */
 /** @typedef {{columns: Column[], rows: (string|null)[][], command: string, truncated: boolean, elapsed_ms: number, funnel?: FunnelLayout, write_token?: string}} Result */
 
 const CANCEL_RETRY_MILLIS = 250;
+const SESSION_STORAGE_KEY = "loglake-session";
 
 /** What to do about an error that has no hint of its own, by SQLSTATE. */
 const DEFAULT_HINTS = {
   "0A000": "Rewrite the statement; docs/reference/sql.md lists the supported SQL.",
   22012: "Divide by nullif(divisor, 0) to get NULL instead.",
   "22P02": "Use try_cast(value AS type) to get NULL for such values.",
-  "28P01": "Check the user name and password. If the password was changed, reload the page and sign in again.",
+  "28P01": "Check the user name and password. If the password was changed or the session has expired, reload the page and sign in again.",
   42501: "Ask an administrator to grant the privilege or to run the statement.",
   42601: "Check the text at the cursor.",
   42703: "The table list shows the columns. Text values need single quotes.",
@@ -31,12 +32,25 @@ const UNKNOWN_OUTCOME_HINT =
 let authorization = "";
 const runningRequestIds = new Set();
 
-/** @param {string} user @param {string} password */
-export function setCredentials(user, password) {
-  authorization = `Basic ${btoa(String.fromCharCode(...new TextEncoder().encode(`${user}:${password}`)))}`;
+/** Stores a session token for all tabs. Throws if the credentials are wrong. */
+export async function createSession(user, password) {
+  const credentials = btoa(String.fromCharCode(...new TextEncoder().encode(`${user}:${password}`)));
+  const { token } = await callApi("v1/session", {}, { headers: { Authorization: `Basic ${credentials}` } });
+  localStorage.setItem(SESSION_STORAGE_KEY, JSON.stringify({ user, token }));
 }
 
-/** Cancels the running statements, which the server would finish without a client, and forgets the credentials. */
+/** Authorizes this tab's requests with the stored token. Returns its user name, or null if none is stored. */
+export function openSession() {
+  const session = JSON.parse(localStorage.getItem(SESSION_STORAGE_KEY));
+  authorization = session ? `Session ${session.token}` : "";
+  return session?.user ?? null;
+}
+
+export function deleteStoredSession() {
+  localStorage.removeItem(SESSION_STORAGE_KEY);
+}
+
+/** Cancels the running statements, which the server would finish without a client, and removes the token from this tab's memory. */
 export function closeSession() {
   for (const requestId of runningRequestIds) {
     callApi("v1/cancel", { request_id: requestId }, { keepalive: true });
@@ -55,7 +69,7 @@ export async function callApi(path, body, fetchOptions = {}) {
   const response = await fetch(path, {
     ...fetchOptions,
     method: body ? "POST" : "GET",
-    headers: { Authorization: authorization, "Content-Type": "application/json", "X-Requested-With": "console" },
+    headers: { Authorization: authorization, "Content-Type": "application/json", "X-Requested-With": "console", ...fetchOptions.headers },
     body: JSON.stringify(body),
   }).catch(throwConnectionError);
   const content = await response.json().catch(throwConnectionError);

@@ -1,4 +1,7 @@
 import { isNumeric } from "./api.js";
+import { createElement } from "./elements.js";
+
+export const MAX_EXPORTED_ROWS = 100_000;
 
 /** Quotes text. A spreadsheet runs a cell that starts like a formula, so such text gets an apostrophe. */
 function quoteText(text) {
@@ -12,7 +15,7 @@ function quoteText(text) {
  * result gains the column `row_number`.
  * @param {import("./api.js").Result} result
  */
-export function formatCsv({ columns, rows }) {
+function formatCsv({ columns, rows }) {
   if (columns.length === 1 && columns[0].type === "VARCHAR" && rows.some(([value]) => value === null)) {
     const name = columns[0].name === "row_number" ? "row_index" : "row_number";
     return formatCsv({ columns: [...columns, { name, type: "BIGINT" }], rows: rows.map((row, index) => [...row, String(index + 1)]) });
@@ -21,4 +24,10 @@ export function formatCsv({ columns, rows }) {
   const formatField = (value, index) => (value === null ? "" : isNumber[index] ? value : quoteText(value));
   const lines = [columns.map((column) => quoteText(column.name)), ...rows.map((row) => row.map(formatField))];
   return `\uFEFF${lines.map((fields) => `${fields.join(",") || '""'}\r\n`).join("")}`;
+}
+
+export function downloadCsv(result, fileName) {
+  const url = URL.createObjectURL(new Blob([formatCsv(result)], { type: "text/csv" }));
+  createElement("a", { href: url, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(url), 60_000);
 }

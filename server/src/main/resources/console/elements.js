@@ -13,6 +13,10 @@ export function createElement(tag, properties, ...children) {
   return element;
 }
 
+export function createButton(label, onclick, properties = {}) {
+  return createElement("button", { type: "button", onclick, ...properties }, label);
+}
+
 /** @param {string} text */
 export function createNote(text) {
   return createElement("p", { className: "muted" }, text);

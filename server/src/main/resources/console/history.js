@@ -23,7 +23,7 @@ function saveDraft() {
 }
 
 /** Appends `sql` to the editor's text and selects it, so that Run executes only that. */
-function appendStatement(sql) {
+export function appendStatement(sql) {
   const prefix = editor.value.trim() ? `${editor.value.trimEnd()}\n\n` : "";
   editor.value = prefix + sql;
   editor.focus();

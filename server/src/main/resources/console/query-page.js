@@ -1,12 +1,13 @@
-import { callApi, cancelRequest, createRequestId, runQuery, runWrite } from "./api.js";
+import { cancelRequest, createRequestId, runQuery, runWrite } from "./api.js";
 import { createChart } from "./charts.js";
-import { formatCsv } from "./csv.js";
+import { downloadCsv, MAX_EXPORTED_ROWS } from "./csv.js";
 import { createElement, createNote, createTable, getElement, showError } from "./elements.js";
 import { recordStatement } from "./history.js";
+import { addSchemaListener, loadSchema, refreshSchema } from "./schema.js";
 
-const MAX_FETCHED_ROWS = 100_000;
 const MAX_TABLE_ROWS = 1_000;
 const MAX_CHART_ROWS = 5_000;
+const MIN_CHART_WIDTH = 520;
 
 const editor = getElement("sql");
 /** @type {import("./api.js").Result & {sql: string, notices: string[]}|null} */
@@ -16,8 +17,6 @@ let view = "table";
 let runningRequest = null;
 /** @type {string|null} The editor's text when the last statement started, or null if that was a write or not from the editor. */
 let executedText = null;
-/** The JSON text of the tables and views that the list shows. */
-let listedRelations = "";
 
 /** @param {string} text */
 function showNotice(text) {
@@ -51,7 +50,7 @@ function renderResult() {
   getElement("result-statement").textContent = result?.sql ?? "";
   if (result) {
     const container = getElement("result");
-    container.replaceChildren(...createResultView(container.offsetWidth - 16, container.offsetHeight - 4));
+    container.replaceChildren(...createResultView(Math.max(MIN_CHART_WIDTH, container.offsetWidth - 16), container.offsetHeight - 4));
   }
 }
 
@@ -85,7 +84,6 @@ export function clearQueryPage() {
   executedText = null;
   updateOutdatedMark();
   getElement("schema").replaceChildren();
-  listedRelations = "";
   showNotice("");
   setRunningRequest(null);
   clearResult();
@@ -109,7 +107,7 @@ function executeEditorText() {
 
 /** Runs a query in one request. A write takes a second one, which is not sent after a cancellation. */
 async function sendStatement(request) {
-  const response = await runQuery(request.sql, { max_rows: MAX_FETCHED_ROWS, request_id: request.id, at_most_once: true });
+  const response = await runQuery(request.sql, { max_rows: MAX_EXPORTED_ROWS, request_id: request.id, at_most_once: true });
   if (!response.write_token) {
     return response;
   }
@@ -184,20 +182,14 @@ async function executeStatement(sql, editorText = null) {
   renderResult();
 }
 
-function exportCsv() {
-  const url = URL.createObjectURL(new Blob([formatCsv(result)], { type: "text/csv" }));
-  createElement("a", { href: url, download: "result.csv" }).click();
-  setTimeout(() => URL.revokeObjectURL(url), 60_000);
-}
-
-function createTableEntry({ name, sql_name: sqlName, columns, isView }, index) {
+function createTableEntry({ name, sql_name: sqlName, columns, isView }, isOpen) {
   const previewTable = () => {
     view = "table";
     executeStatement(`SELECT * FROM ${sqlName} LIMIT 100`);
   };
   return createElement(
     "details",
-    { open: index === 0 },
+    { open: isOpen },
     createElement("summary", {}, name, isView ? createElement("span", { className: "muted" }, " view") : ""),
     ...columns.map((column) =>
       createElement("div", { className: "column" }, column.name, createElement("span", { className: "muted", title: column.type }, column.type)),
@@ -206,27 +198,16 @@ function createTableEntry({ name, sql_name: sqlName, columns, isView }, index) {
   );
 }
 
-/** Fills the table list. Throws if the credentials are wrong. */
-export async function loadSchema() {
-  const { tables, views } = await callApi("v1/tables");
-  const relations = [...tables, ...views.map((definition) => ({ ...definition, isView: true }))];
-  // An unchanged list keeps its open entries.
-  if (listedRelations === JSON.stringify(relations)) {
-    return;
-  }
-  listedRelations = JSON.stringify(relations);
+/** Fills the table list. The entries that were expanded stay expanded. */
+function renderTableList(relations) {
+  const isInitial = !getElement("schema").querySelector("details");
+  const openNames = [...getElement("schema").querySelectorAll("[open] summary")].map((summary) => summary.firstChild.textContent);
+  const entries = relations.map((relation, index) => createTableEntry(relation, isInitial ? index === 0 : openNames.includes(relation.name)));
   const emptyNote = createNote("No table is visible to you. An administrator can run CREATE TABLE or GRANT SELECT.");
-  getElement("schema").replaceChildren(...(relations.length > 0 ? relations.map(createTableEntry) : [emptyNote]));
+  getElement("schema").replaceChildren(...(entries.length > 0 ? entries : [emptyNote]));
 }
 
-/** Shows other users' changes. After a failure the list stays as it is, and the next statement reports the cause. */
-function refreshSchema() {
-  if (!getElement("query-page").hidden) {
-    loadSchema().catch(() => {});
-  }
-}
-
-addEventListener("focus", refreshSchema);
+addSchemaListener(renderTableList);
 // Leaving the page would hide the outcome of a running write.
 addEventListener("beforeunload", (event) => runningRequest?.isWrite && event.preventDefault());
 // The editor keeps its focus, and with it the selection.
@@ -238,7 +219,7 @@ getElement("run").onclick = (event) => {
   }
 };
 getElement("cancel").onclick = cancelRunningRequest;
-getElement("export").onclick = exportCsv;
+getElement("export").onclick = () => downloadCsv(result, "result.csv");
 getElement("views").onclick = (event) => {
   view = event.target.dataset.view ?? view;
   renderResult();

@@ -58,6 +58,13 @@ final class ConsoleBrowser extends ChromeDriver {
         .orElseThrow();
   }
 
+  /** Loads the console at {@code nodeUrl} without a stored session. */
+  void openSignInPage(String nodeUrl, String fragment) {
+    get(nodeUrl + "/health");
+    executeScript("localStorage.removeItem('loglake-session')");
+    get(nodeUrl + "/" + fragment);
+  }
+
   void submitCredentials(String userName, String password) {
     findElement("#user").clear();
     findElement("#user").sendKeys(userName);

@@ -79,8 +79,7 @@ class ConsoleTest {
   }
 
   private static void submitPassword(String password) {
-    browser.get("about:blank");
-    browser.get(cluster.getStatus().httpUrls().getFirst());
+    browser.openSignInPage(cluster.getStatus().httpUrls().getFirst(), "");
     browser.submitCredentials("admin", password);
   }
 
@@ -91,6 +90,46 @@ class ConsoleTest {
     browser.waitForText("#sign-in-error", "authentication failed");
     assertThat(browser.findElement("#query-page").isDisplayed()).isFalse();
     browser.saveScreenshot("sign-in");
+  }
+
+  @Test
+  void keepsTheSessionAcrossAReloadUntilThePasswordChanges() throws SQLException {
+    cluster.execute("CREATE USER returning_user PASSWORD 'first-password'");
+    signOut();
+    browser.submitCredentials("returning_user", "first-password");
+    browser.waitForText("#current-user", "returning_user");
+
+    browser.navigate().refresh();
+    browser.waitForText("#current-user", "returning_user");
+    browser.runQuery("SELECT current_user", "table");
+    assertThat(browser.readTexts("#result td")).containsExactly("returning_user");
+    assertThat(readStorage()).doesNotContain("first-password", "Basic");
+    assertThat(
+            browser.executeScript(
+                "return import('./api.js').then((api) => api.callApi('v1/session', {})).catch((error) => error.sqlstate)"))
+        .as("renewal without the password")
+        .isEqualTo("28P01");
+
+    cluster.execute("ALTER USER returning_user PASSWORD 'second-password'");
+    browser.navigate().refresh();
+    browser.waitForText("#sign-in-error", "Your session has ended");
+    assertThat(readStorage()).doesNotContain("token");
+    browser.submitCredentials("returning_user", "second-password");
+    browser.waitForText("#history", "SELECT current_user");
+    signOut();
+  }
+
+  @Test
+  void refreshesTheTableListAfterDdlOfAnyClient() throws SQLException {
+    browser.runQuery("CREATE TABLE totals AS SELECT 1 AS total", "table");
+    assertThat(browser.readTexts("#schema summary")).contains("totals");
+
+    cluster.execute("DROP TABLE totals");
+    browser.findElement("#refresh-schema").click();
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> !browser.readTexts("#schema summary").contains("totals"));
+    assertThat(browser.readTexts("#schema [open] summary")).containsExactly("events");
   }
 
   @Test

@@ -34,6 +34,7 @@ import io.loglake.rpc.RpcOptions;
 import io.loglake.rpc.RpcServer;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.auth.Credential;
+import io.loglake.server.auth.SessionTokens;
 import io.loglake.server.config.PrivateFiles;
 import io.loglake.server.config.ResourcePlan;
 import io.loglake.server.config.ServerSettings;
@@ -160,9 +161,15 @@ public final class Node implements AutoCloseable {
             0,
             Clock.systemUTC(),
             meterRegistry);
-    Authenticator authenticator =
-        new Authenticator(settings.get(ServerSettings.ADMIN_PASSWORD), this::findStoredCredential);
-    HttpAuthenticator httpAuthenticator = new HttpAuthenticator(authenticator);
+    String adminPassword = settings.get(ServerSettings.ADMIN_PASSWORD);
+    Authenticator authenticator = new Authenticator(adminPassword, this::findStoredCredential);
+    SessionTokens sessionTokens =
+        new SessionTokens(
+            authenticator,
+            settings.get(NodeSettings.CLUSTER_SECRET),
+            adminPassword,
+            processContext.clock());
+    HttpAuthenticator httpAuthenticator = new HttpAuthenticator(authenticator, sessionTokens);
     HttpListener http = addService(new HttpListener(settings, ServerSettings.HTTP_PORT));
     MonitoringEndpoints.register(
         http,
@@ -348,6 +355,7 @@ public final class Node implements AutoCloseable {
     http.addCpuBoundHandler(
         S3ReadHandler.PATH_PREFIX,
         new S3ReadHandler(connection.getCatalog(), connection.getObjectStore(), s3Credentials));
+    http.addHandler("/v1/session", httpAuthenticator::createSession);
     http.addHandler("/", new ConsoleAssets());
     // Running HTTP queries must finish before the executor closes.
     addService(http);

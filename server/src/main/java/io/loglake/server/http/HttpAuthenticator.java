@@ -6,25 +6,36 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.auth.Credential;
+import io.loglake.server.auth.SessionTokens;
 import io.loglake.sql.UserIdentity;
+import java.io.IOException;
 import java.util.Base64;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Authenticates requests by {@code Basic} credentials or by {@code Bearer user:password}. */
+/**
+ * Authenticates requests by {@code Basic} credentials, {@code Bearer user:password} or {@code
+ * Session token}.
+ */
 public final class HttpAuthenticator {
   private static final Pattern AUTHORIZATION =
       Pattern.compile(
           "(?is)Basic +((?:[a-z0-9+/]{4}){0,1024}+(?:[a-z0-9+/]{2}==|[a-z0-9+/]{3}=)?)|Bearer +(.+)");
 
-  private final Authenticator authenticator;
+  private static final String SESSION_PREFIX = "Session ";
 
-  public HttpAuthenticator(Authenticator authenticator) {
+  private final Authenticator authenticator;
+  private final SessionTokens sessionTokens;
+
+  public HttpAuthenticator(Authenticator authenticator, SessionTokens sessionTokens) {
+    this.sessionTokens = sessionTokens;
     this.authenticator = authenticator;
   }
 
@@ -60,15 +71,42 @@ public final class HttpAuthenticator {
     return Optional.empty();
   }
 
-  /** Returns the credential of the request's user, or throws. */
-  public Credential authenticateUser(HttpExchange exchange) {
-    Headers headers = exchange.getRequestHeaders();
+  /** Returns the Authorization header. Throws if the request is from a page of another origin. */
+  private static String readAuthorization(Headers headers) {
     if (isCrossOrigin(headers)) {
       throw new LogLakeException(
           ErrorCode.INSUFFICIENT_PRIVILEGE, "Requests from pages of another origin are refused");
     }
-    Matcher matcher =
-        AUTHORIZATION.matcher(Objects.requireNonNullElse(headers.getFirst("Authorization"), ""));
+    return Objects.requireNonNullElse(headers.getFirst("Authorization"), "");
+  }
+
+  /** Serves {@code POST /v1/session}. It needs the password, so a token cannot renew itself. */
+  public void createSession(HttpExchange exchange) throws IOException {
+    Credential credential = authenticatePassword(exchange);
+    if (!exchange.getRequestMethod().equals("POST")) {
+      throw new LogLakeException(ErrorCode.PROTOCOL_VIOLATION, "Expected the method POST");
+    }
+    byte[] body = Json.encode(Map.of("token", sessionTokens.createToken(credential)));
+    HttpResponses.sendBytes(exchange, 200, HttpResponses.JSON_TYPE, body);
+  }
+
+  /** Returns the credential of the request's user, or throws. */
+  public Credential authenticateUser(HttpExchange exchange) {
+    String authorization = readAuthorization(exchange.getRequestHeaders());
+    if (!authorization.startsWith(SESSION_PREFIX)) {
+      return authenticatePassword(exchange);
+    }
+    return sessionTokens
+        .verifyToken(authorization.substring(SESSION_PREFIX.length()))
+        .orElseThrow(
+            () ->
+                new LogLakeException(
+                    ErrorCode.INVALID_PASSWORD, "The session has expired or is not valid"));
+  }
+
+  private Credential authenticatePassword(HttpExchange exchange) {
+    Headers headers = exchange.getRequestHeaders();
+    Matcher matcher = AUTHORIZATION.matcher(readAuthorization(headers));
     String credentials = "";
     if (matcher.matches()) {
       // The HTTP server maps each byte of a header to one character.

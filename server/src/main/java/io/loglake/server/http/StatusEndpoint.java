@@ -17,6 +17,7 @@ import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
@@ -32,9 +33,11 @@ import io.loglake.sql.binder.RelationId;
 import io.loglake.sql.binder.ViewDefinition.ViewColumn;
 import io.loglake.sql.parser.TableReference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -142,14 +145,7 @@ public final class StatusEndpoint {
               .toList();
       return Map.of(
           "tables",
-          Lists.transform(
-              tables,
-              table ->
-                  describeRelation(
-                      user,
-                      RelationId.ofTable(table.tableId()),
-                      table.name(),
-                      ViewColumn.listColumns(table))),
+          Lists.transform(tables, table -> describeDefinition(user, table)),
           "views",
           Lists.transform(
               sql.listViews().stream().filter(user::canListView).toList(),
@@ -175,6 +171,32 @@ public final class StatusEndpoint {
                         && columnFilter.test(column.fieldId()))
             .map(column -> describeColumn(column.name(), column.type()))
             .toList());
+  }
+
+  private static Map<String, Object> describeDefinition(Privileges user, TableDefinition table) {
+    RelationId relation = RelationId.ofTable(table.tableId());
+    Map<String, Object> fields =
+        new LinkedHashMap<>(
+            describeRelation(user, relation, table.name(), ViewColumn.listColumns(table)));
+    IntPredicate columnFilter = user.createColumnFilter(relation);
+    TableSchema schema = table.schema();
+    List<String> partitionColumnNames = new ArrayList<>();
+    for (Column column : schema.columns()) {
+      if (!columnFilter.test(column.fieldId())) {
+        continue;
+      }
+      if (column.fieldId() == schema.timeFieldId()) {
+        fields.put("time_column", describeColumn(column.name(), column.type()));
+      }
+      if (column.fieldId() == schema.bucketFieldId()) {
+        fields.put("bucket_by", column.name());
+      }
+      if (schema.partitionFieldIds().contains(column.fieldId())) {
+        partitionColumnNames.add(column.name());
+      }
+    }
+    fields.put("partition_by", partitionColumnNames);
+    return fields;
   }
 
   private static Map<String, String> describeColumn(String name, DataType type) {

@@ -35,13 +35,12 @@ class HttpAuthenticatorTest {
   void acceptsColonsInTheUserNameAndThePassword(
       String credentials, int expectedStatus, String expectedUser) throws Exception {
     HttpAuthenticator authenticator =
-        new HttpAuthenticator(
-            new Authenticator(
+        TestAuthenticators.create(
                 "admin password",
                 name ->
                     Optional.ofNullable(PASSWORD_BY_USER.get(name))
                         .map(ScramVerifier::create)
-                        .map(verifier -> new Credential(new UserIdentity(name, 1), verifier))));
+                        .map(verifier -> new Credential(new UserIdentity(name, 1), verifier)));
     try (HttpListener listener =
             new HttpListener(new Settings(Map.of("http.port", "0")), ServerSettings.HTTP_PORT);
         HttpClient client = HttpClient.newHttpClient()) {

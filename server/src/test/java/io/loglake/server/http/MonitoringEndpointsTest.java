@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.config.Settings;
-import io.loglake.server.auth.Authenticator;
 import io.loglake.server.config.ServerSettings;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -36,7 +35,7 @@ class MonitoringEndpointsTest {
             ServerSettings.HTTP_PORT)) {
       MonitoringEndpoints.register(
           listener,
-          new HttpAuthenticator(new Authenticator("password", _ -> Optional.empty())),
+          TestAuthenticators.create("password", _ -> Optional.empty()),
           _ -> isRestricted.get(),
           isReady::get,
           () -> false,
@@ -67,7 +66,7 @@ class MonitoringEndpointsTest {
         Socket stalled = new Socket()) {
       MonitoringEndpoints.register(
           listener,
-          new HttpAuthenticator(new Authenticator("password", _ -> Optional.empty())),
+          TestAuthenticators.create("password", _ -> Optional.empty()),
           _ -> false,
           () -> true,
           () -> false,

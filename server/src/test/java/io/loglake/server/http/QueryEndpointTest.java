@@ -11,7 +11,6 @@ import io.loglake.core.config.Settings;
 import io.loglake.core.security.ScramVerifier;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.server.FakeSession;
-import io.loglake.server.auth.Authenticator;
 import io.loglake.server.auth.Credential;
 import io.loglake.server.config.ServerSettings;
 import io.loglake.sql.UserIdentity;
@@ -60,14 +59,12 @@ class QueryEndpointTest {
   @BeforeEach
   void registerEndpoint() {
     HttpAuthenticator authenticator =
-        new HttpAuthenticator(
-            new Authenticator(
-                "pass:word",
-                name ->
-                    Optional.of(
-                            new Credential(
-                                new UserIdentity(name, 1), ScramVerifier.create("secret")))
-                        .filter(_ -> name.equals("analyst"))));
+        TestAuthenticators.create(
+            "pass:word",
+            name ->
+                Optional.of(
+                        new Credential(new UserIdentity(name, 1), ScramVerifier.create("secret")))
+                    .filter(_ -> name.equals("analyst")));
     new QueryEndpoint(
             new NodeContext(
                 "test",

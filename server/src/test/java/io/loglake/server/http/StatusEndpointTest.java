@@ -13,7 +13,6 @@ import io.loglake.core.table.TableChange;
 import io.loglake.core.type.DataType;
 import io.loglake.ingest.IngestAdmin.PartitionStatus;
 import io.loglake.ingest.SourceTopics;
-import io.loglake.server.auth.Authenticator;
 import io.loglake.server.config.ServerSettings;
 import io.loglake.sql.SqlService;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -119,7 +118,7 @@ class StatusEndpointTest {
             new FreshnessMonitor(catalog, topics),
             new SqlService(catalog, null, new MemoryObjectStore(), settings))
         .register(
-            listener, new HttpAuthenticator(new Authenticator("secret", _ -> Optional.empty())));
+            listener, TestAuthenticators.create("secret", _ -> Optional.empty()));
   }
 
   private static HttpURLConnection openConnection(HttpListener listener, String path)
