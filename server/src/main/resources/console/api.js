@@ -93,7 +93,15 @@ export function createRequestId() {
 export function runQuery(sql, options = {}, fetchOptions = {}) {
   const request = { sql, text_values: true, request_id: createRequestId(), ...options };
   runningRequestIds.add(request.request_id);
-  return callApi("v1/query", request, fetchOptions).finally(() => runningRequestIds.delete(request.request_id));
+  return callApi("v1/query", request, fetchOptions)
+    .catch((error) => {
+      // The server would finish a query whose result nobody can receive. The caller reports `error` either way.
+      if (!error.sqlstate && !request.write_token) {
+        callApi("v1/cancel", { request_id: request.request_id }).catch(() => {});
+      }
+      throw error;
+    })
+    .finally(() => runningRequestIds.delete(request.request_id));
 }
 
 /**

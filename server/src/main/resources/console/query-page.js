@@ -7,7 +7,8 @@ import { addSchemaListener, loadSchema, refreshSchema } from "./schema.js";
 
 const MAX_TABLE_ROWS = 1_000;
 const MAX_CHART_ROWS = 5_000;
-const MIN_CHART_WIDTH = 520;
+/** The default double-click interval of common desktops. */
+const DOUBLE_PRESS_MILLIS = 500;
 
 const editor = getElement("sql");
 /** @type {import("./api.js").Result & {sql: string, notices: string[]}|null} */
@@ -17,6 +18,10 @@ let view = "table";
 let runningRequest = null;
 /** @type {string|null} The editor's text when the last statement started, or null if that was a write or not from the editor. */
 let executedText = null;
+/** @type {{sql: string, runCount: number}|null} The last statement if it was a write, and its consecutive commits. */
+let lastWrite = null;
+/** The event time of the last press of Run or Ctrl+Enter. */
+let lastPressMillis = -Infinity;
 
 /** @param {string} text */
 function showNotice(text) {
@@ -50,13 +55,14 @@ function renderResult() {
   getElement("result-statement").textContent = result?.sql ?? "";
   if (result) {
     const container = getElement("result");
-    container.replaceChildren(...createResultView(Math.max(MIN_CHART_WIDTH, container.offsetWidth - 16), container.offsetHeight - 4));
+    container.replaceChildren(...createResultView(container.offsetWidth - 16, container.offsetHeight - 4));
   }
 }
 
 function summarizeResult({ columns, rows, truncated, elapsed_ms: elapsedMillis }) {
   if (columns.length === 0) {
-    return `Committed in ${elapsedMillis.toLocaleString("en")} ms`;
+    const repetition = lastWrite?.runCount > 1 ? ` (run ${lastWrite.runCount} of this statement)` : "";
+    return `Committed in ${elapsedMillis.toLocaleString("en")} ms${repetition}`;
   }
   const count = rows.length.toLocaleString("en");
   return truncated
@@ -82,6 +88,7 @@ function clearResult() {
 export function clearQueryPage() {
   editor.value = "";
   executedText = null;
+  lastWrite = null;
   updateOutdatedMark();
   getElement("schema").replaceChildren();
   showNotice("");
@@ -97,10 +104,16 @@ function cancelRunningRequest() {
   }
 }
 
-function executeEditorText() {
+/** @param {Event} event */
+function executeEditorText(event) {
   // A selection is invisible while the editor has no focus.
   const selection = document.activeElement === editor ? editor.value.slice(editor.selectionStart, editor.selectionEnd) : "";
   const sql = selection || editor.value;
+  const isDoublePress = event.timeStamp - lastPressMillis < DOUBLE_PRESS_MILLIS;
+  lastPressMillis = event.timeStamp;
+  if (isDoublePress && lastWrite?.sql === sql) {
+    return;
+  }
   executeStatement(sql, editor.value);
   recordStatement(sql.trim());
 }
@@ -151,7 +164,9 @@ function showStatementError(sql, error) {
 /** Cancels and replaces the running statement, unless that is a write or `sql` itself. */
 async function executeStatement(sql, editorText = null) {
   if (runningRequest?.isWrite) {
-    showNotice(`Not run, because a write was still running: ${sql}`);
+    if (runningRequest.sql !== sql) {
+      showNotice(`Not run, because a write was still running: ${sql}`);
+    }
     return;
   }
   executedText = editorText;
@@ -170,7 +185,11 @@ async function executeStatement(sql, editorText = null) {
     return;
   }
   setRunningRequest(null);
-  if (!request.isWrite) {
+  if (request.isWrite) {
+    const earlierRunCount = lastWrite?.sql === sql ? lastWrite.runCount : 0;
+    lastWrite = { sql, runCount: earlierRunCount + (outcome.status === "fulfilled" ? 1 : 0) };
+  } else {
+    lastWrite = null;
     refreshSchema();
   }
   if (outcome.status === "rejected") {
@@ -215,7 +234,7 @@ getElement("run").onmousedown = (event) => event.preventDefault();
 getElement("run").onclick = (event) => {
   const isRepeatedClick = event.detail > 1;
   if (!isRepeatedClick) {
-    executeEditorText();
+    executeEditorText(event);
   }
 };
 getElement("cancel").onclick = cancelRunningRequest;
@@ -229,7 +248,7 @@ editor.onkeydown = (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
     event.preventDefault();
     if (!event.repeat) {
-      executeEditorText();
+      executeEditorText(event);
     }
   }
 };

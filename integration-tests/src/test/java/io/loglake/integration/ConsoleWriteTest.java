@@ -14,9 +14,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 
-/** The console runs each write once and reports its outcome, also behind a load balancer. */
+/**
+ * The console runs each write once and reports its outcome, and cancels every copy of a resent
+ * query, also behind a load balancer.
+ */
 class ConsoleWriteTest {
   private static final String INSERT_SQL = "INSERT INTO console_rows VALUES (1)";
 
@@ -43,7 +48,7 @@ class ConsoleWriteTest {
   void openConsole() throws IOException, SQLException {
     cluster.execute("CREATE TABLE console_rows (id BIGINT) WITH (source = 'none')");
     proxy = new ResponseDroppingProxy(nodeUrls.getFirst());
-    browser.get(proxy.getUrl());
+    browser.openSignInPage(proxy.getUrl(), "");
     browser.submitCredentials("admin", cluster.getAdminPassword());
     browser.waitForText("#current-user", "admin");
     // The browser resends only on a connection that it has used before.
@@ -130,6 +135,92 @@ class ConsoleWriteTest {
     }
 
     assertRowCount(1);
+  }
+
+  /** Presses Ctrl+Enter with the event time {@code epochMillis}, and waits for the statement. */
+  private static void pressRunKey(long epochMillis) {
+    browser.executeCdpCommand(
+        "Input.dispatchKeyEvent",
+        Map.of("type", "keyDown", "key", "Enter", "modifiers", 2, "timestamp", epochMillis / 1e3));
+    await().atMost(TestCluster.TIMEOUT).until(() -> browser.findElement("#run").isEnabled());
+  }
+
+  @Test
+  void insertsOnceForADoubleKeyPressAndCountsALaterRun() throws SQLException {
+    browser.setEditorText(INSERT_SQL);
+    browser.findElement("#sql").click();
+    long startMillis = System.currentTimeMillis();
+
+    pressRunKey(startMillis);
+    pressRunKey(startMillis + 400);
+
+    assertRowCount(1);
+    assertThat(browser.findElement("#summary").getText()).matches("Committed in [\\d,]+ ms");
+
+    pressRunKey(startMillis + 2_000);
+
+    assertRowCount(2);
+    assertThat(browser.findElement("#summary").getText()).endsWith("(run 2 of this statement)");
+  }
+
+  @Test
+  void reportsOnlyTheCommitIfTheKeyIsPressedAgainDuringTheWrite() throws SQLException {
+    holdRequests("write_token");
+
+    browser.findElement("#sql").sendKeys(Keys.chord(Keys.CONTROL, Keys.ENTER));
+    browser.executeScript("writeRelease.resolve()");
+
+    browser.waitForText("#result", "INSERT 0 1");
+    assertThat(browser.findElement("#notice").isDisplayed()).isFalse();
+    assertRowCount(1);
+  }
+
+  private static String startLongQuery(String alias) {
+    String sql =
+        "SELECT count(*) AS %s FROM generate_series(1, 1000000) AS a (x), generate_series(1, 1000000) AS b (y) WHERE length(md5((x + y)::text)) = x"
+            .formatted(alias);
+    browser.setEditorText(sql);
+    browser.findElement("#run").click();
+    waitForQueryStates(sql, "running");
+    return sql;
+  }
+
+  private static void waitForQueryStates(String sql, String... expectedStates) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(
+                        cluster.queryRows(
+                            "SELECT state FROM system.queries WHERE sql_text = '" + sql + "'"))
+                    .containsExactly(expectedStates));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void cancelsEveryCopyOfAResentQuery(int nextNodeIndex) throws IOException {
+    String sql = startLongQuery("resent_to_node_" + nextNodeIndex);
+    proxy.dropConnections(nodeUrls.get(nextNodeIndex));
+    waitForQueryStates(sql, "running", "running");
+
+    browser.findElement("#cancel").click();
+
+    waitForQueryStates(sql, "canceled", "canceled");
+  }
+
+  @Test
+  void cancelsAQueryWhoseResponseIsLost() {
+    browser.executeScript(
+        """
+        const sendRequest = window.fetch;
+        window.connection = new AbortController();
+        window.fetch = (path, options) => sendRequest(path, path === "v1/query" ? { ...options, signal: connection.signal } : options);""");
+    String sql = startLongQuery("without_response");
+
+    browser.executeScript("connection.abort()");
+
+    browser.waitForText("#query-error", "No answer");
+    waitForQueryStates(sql, "canceled");
   }
 
   @Test

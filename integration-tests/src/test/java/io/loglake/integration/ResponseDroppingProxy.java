@@ -19,7 +19,7 @@ final class ResponseDroppingProxy implements Closeable {
   private final AtomicReference<Drop> pendingDrop = new AtomicReference<>();
   private volatile URI target;
 
-  private record Drop(String requestText, URI nextTarget) {}
+  private record Drop(String requestText, String nextTargetUrl) {}
 
   ResponseDroppingProxy(String targetUrl) throws IOException {
     target = URI.create(targetUrl);
@@ -35,7 +35,13 @@ final class ResponseDroppingProxy implements Closeable {
    * forwards new ones to {@code nextTargetUrl}.
    */
   void dropResponse(String requestText, String nextTargetUrl) {
-    pendingDrop.set(new Drop(requestText, URI.create(nextTargetUrl)));
+    pendingDrop.set(new Drop(requestText, nextTargetUrl));
+  }
+
+  /** Closes all connections now, and forwards new ones to {@code nextTargetUrl}. */
+  void dropConnections(String nextTargetUrl) throws IOException {
+    target = URI.create(nextTargetUrl);
+    closeConnections();
   }
 
   boolean hasPendingDrop() {
@@ -93,8 +99,7 @@ final class ResponseDroppingProxy implements Closeable {
         if (drop != null
             && request.indexOf(drop.requestText()) >= 0
             && pendingDrop.compareAndSet(drop, null)) {
-          target = drop.nextTarget();
-          closeConnections();
+          dropConnections(drop.nextTargetUrl());
           return;
         }
         request.setLength(0);

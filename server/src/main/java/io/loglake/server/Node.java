@@ -44,6 +44,7 @@ import io.loglake.server.http.HttpAuthenticator;
 import io.loglake.server.http.HttpListener;
 import io.loglake.server.http.MonitoringEndpoints;
 import io.loglake.server.http.QueryEndpoint;
+import io.loglake.server.http.RunningRequests;
 import io.loglake.server.http.StatusEndpoint;
 import io.loglake.server.postgres.PostgresServer;
 import io.loglake.server.warmup.QueryWarmUp;
@@ -333,7 +334,16 @@ public final class Node implements AutoCloseable {
     } else {
       sql.warmUp();
     }
-    new QueryEndpoint(context, httpAuthenticator, sql::openSession, memory, connection.getCatalog())
+    RunningRequests runningRequests = new RunningRequests();
+    runningRequests.connectNodes(
+        nodeId, connection.getCatalog(), rpcServer, connection.getRpcClient());
+    new QueryEndpoint(
+            context,
+            httpAuthenticator,
+            sql::openSession,
+            memory,
+            connection.getCatalog(),
+            runningRequests)
         .register(http);
     FreshnessMonitor freshness = addService(new FreshnessMonitor(connection.getCatalog(), topics));
     freshness.start();

@@ -37,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -63,18 +62,16 @@ public final class QueryEndpoint {
   private final SessionFactory sessionFactory;
   private final MemoryPool memory;
   private final WriteTokens writeTokens;
+  private final RunningRequests runningRequests;
   private final int maxRequestBytes;
   private final long maxResultBytes;
   private final long maxBufferedBytes;
   private final AtomicLong bufferedBytes = new AtomicLong();
-  private final Map<RequestKey, SqlSession> sessionsByUserAndRequestId = new ConcurrentHashMap<>();
 
   /** Platform threads, as for the wire protocol. */
   private final ExecutorService executor =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("http-session-", 0).daemon().factory());
-
-  private record RequestKey(UserIdentity user, String requestId) {}
 
   /** The body of a request; docs/guide/clients.md describes the fields. */
   record Request(
@@ -99,7 +96,9 @@ public final class QueryEndpoint {
       HttpAuthenticator authenticator,
       SessionFactory sessionFactory,
       MemoryPool memory,
-      Catalog catalog) {
+      Catalog catalog,
+      RunningRequests runningRequests) {
+    this.runningRequests = runningRequests;
     this.writeTokens = new WriteTokens(catalog);
     this.memory = memory;
     this.authenticator = authenticator;
@@ -116,18 +115,13 @@ public final class QueryEndpoint {
 
   private void handleCancel(HttpExchange exchange) throws IOException {
     UserIdentity user = authenticator.authenticateUser(exchange).user();
-    SqlSession session;
+    boolean wasRunning;
     try (RequestMemory requestMemory = new RequestMemory(memory.createRequestOwner())) {
-      session =
-          sessionsByUserAndRequestId.get(
-              new RequestKey(
-                  user, String.valueOf(readRequest(exchange, requestMemory).requestId())));
-    }
-    if (session != null) {
-      session.cancelStatement();
+      String requestId = readRequest(exchange, requestMemory).requestId();
+      wasRunning = requestId != null && runningRequests.cancelRequest(user, requestId);
     }
     HttpResponses.sendBytes(
-        exchange, 200, HttpResponses.JSON_TYPE, Json.encode(Map.of("canceled", session != null)));
+        exchange, 200, HttpResponses.JSON_TYPE, Json.encode(Map.of("canceled", wasRunning)));
   }
 
   private void handleQuery(HttpExchange exchange) throws IOException {
@@ -204,16 +198,14 @@ public final class QueryEndpoint {
 
   private byte[] runQuery(UserIdentity user, Request request, ResponseBuffer response) {
     long startNanos = System.nanoTime();
-    RequestKey key =
-        new RequestKey(
-            user,
-            Objects.requireNonNullElseGet(request.requestId(), () -> UUID.randomUUID().toString()));
+    String requestId =
+        Objects.requireNonNullElseGet(request.requestId(), () -> UUID.randomUUID().toString());
     try (SqlSession session = sessionFactory.openSession(user, Map.of("application_name", "http"));
+        var _ = runningRequests.registerSession(user, requestId, session);
         JsonGenerator json =
             Json.MAPPER
                 .createGenerator(response)
                 .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)) {
-      sessionsByUserAndRequestId.put(key, session);
       if (request.snapshotId() != null) {
         session
             .prepareStatement("SET snapshot_id = " + request.snapshotId(), List.of())
@@ -288,8 +280,6 @@ public final class QueryEndpoint {
       json.writeEndObject();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
-    } finally {
-      sessionsByUserAndRequestId.remove(key);
     }
     return response.toByteArray();
   }

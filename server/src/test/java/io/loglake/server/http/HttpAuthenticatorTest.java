@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.config.Settings;
 import io.loglake.core.security.ScramVerifier;
-import io.loglake.server.auth.Authenticator;
 import io.loglake.server.auth.Credential;
 import io.loglake.server.config.ServerSettings;
 import io.loglake.sql.UserIdentity;
@@ -36,11 +35,11 @@ class HttpAuthenticatorTest {
       String credentials, int expectedStatus, String expectedUser) throws Exception {
     HttpAuthenticator authenticator =
         TestAuthenticators.create(
-                "admin password",
-                name ->
-                    Optional.ofNullable(PASSWORD_BY_USER.get(name))
-                        .map(ScramVerifier::create)
-                        .map(verifier -> new Credential(new UserIdentity(name, 1), verifier)));
+            "admin password",
+            name ->
+                Optional.ofNullable(PASSWORD_BY_USER.get(name))
+                    .map(ScramVerifier::create)
+                    .map(verifier -> new Credential(new UserIdentity(name, 1), verifier)));
     try (HttpListener listener =
             new HttpListener(new Settings(Map.of("http.port", "0")), ServerSettings.HTTP_PORT);
         HttpClient client = HttpClient.newHttpClient()) {

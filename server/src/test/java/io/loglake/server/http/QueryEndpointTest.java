@@ -81,7 +81,8 @@ class QueryEndpointTest {
               return new FakeSession(probe);
             },
             new MemoryPool(512 << 20, 512 << 20),
-            new LocalCatalog())
+            new LocalCatalog(),
+            new RunningRequests())
         .register(listener);
   }
 

@@ -117,8 +117,7 @@ class StatusEndpointTest {
             topics,
             new FreshnessMonitor(catalog, topics),
             new SqlService(catalog, null, new MemoryObjectStore(), settings))
-        .register(
-            listener, TestAuthenticators.create("secret", _ -> Optional.empty()));
+        .register(listener, TestAuthenticators.create("secret", _ -> Optional.empty()));
   }
 
   private static HttpURLConnection openConnection(HttpListener listener, String path)
