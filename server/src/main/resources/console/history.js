@@ -57,12 +57,12 @@ export function closeHistory() {
   getElement("history").replaceChildren();
 }
 
-/** Deletes the history of every user, since one who reloaded or closed the page has not signed out. */
+/** Deletes the history of every user, since one whose session expired has not signed out. */
 export function deleteHistory() {
   Object.keys(localStorage)
     .filter((key) => key.startsWith(STORAGE_KEY_PREFIX))
     .forEach((key) => localStorage.removeItem(key));
-  // A tab that was reloaded has a draft but no user.
+  // A tab whose session expired has a draft but no user.
   sessionStorage.clear();
 }
 

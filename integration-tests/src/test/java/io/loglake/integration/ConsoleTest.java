@@ -298,10 +298,11 @@ class ConsoleTest {
   }
 
   @Test
-  void signOutDeletesTheHistoryOfAUserWhoReloaded() throws SQLException {
+  void signOutDeletesTheHistoryOfAUserWhoseSessionEnded() throws SQLException {
     cluster.execute("CREATE USER successor PASSWORD 'next-password'");
     browser.runQuery("SELECT 'confidential'", "table");
-    browser.navigate().refresh();
+    browser.openSignInPage(cluster.getStatus().httpUrls().getFirst(), "");
+    assertThat(readStorage()).contains("confidential");
     browser.submitCredentials("successor", "next-password");
     browser.waitForText("#current-user", "successor");
 
