@@ -295,6 +295,43 @@ class FunnelBuilderTest {
   }
 
   @Test
+  void buildsAFunnelOnTheGrantedColumnsOfATableInASchema() throws SQLException {
+    cluster.execute(
+        """
+        CREATE SCHEMA "Growth team";
+        CREATE TABLE "Growth team"."q1.clicks" (
+          clicked_at TIMESTAMPTZ(3) NOT NULL, visitor BIGINT, platform VARCHAR, kind VARCHAR)
+        WITH (source = 'none', time_column = 'clicked_at', bucket_by = 'visitor', partition_by = 'platform');
+        INSERT INTO "Growth team"."q1.clicks" SELECT clicked_at, visitor, platform, kind FROM clicks;
+        CREATE USER intern PASSWORD 'intern-password' ROLE restricted;
+        GRANT USAGE ON SCHEMA "Growth team" TO intern;
+        GRANT SELECT (clicked_at, visitor, kind) ON "Growth team"."q1.clicks" TO intern""");
+    try {
+      signIn("intern", "intern-password", "#funnel");
+      assertThat(browser.findElement("#funnel-fields").getDomProperty("textContent"))
+          .contains("q1.clicks", "kind")
+          .doesNotContain("platform");
+      selectOption("[name=range]", "All time");
+      browser.findElement("#step-1 .value").sendKeys("view");
+      browser.findElement("#step-2 .value").sendKeys("cart");
+      browser.waitForText("#step-2 datalist option", "search");
+      clickAndWait("#funnel-run");
+      assertThat(browser.readTexts(COUNTS)).containsExactly("5", "3");
+
+      clickAndWait(".funnel-step:last-child");
+      clickAndWait(".user-list button");
+      browser.navigate().refresh();
+      waitForResults();
+      browser.findElement(".timeline summary").click();
+      browser.waitForText(".timeline dt", "kind");
+      assertThat(browser.readTexts(".timeline .event-name")).containsExactly("view", "cart", "buy");
+      assertThat(browser.readTexts(".timeline dt")).doesNotContain("platform");
+    } finally {
+      cluster.execute("DROP TABLE \"Growth team\".\"q1.clicks\"");
+    }
+  }
+
+  @Test
   void cancelsARunningFunnel() throws SQLException {
     cluster.execute(
         """

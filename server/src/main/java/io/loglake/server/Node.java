@@ -365,7 +365,7 @@ public final class Node implements AutoCloseable {
     http.addCpuBoundHandler(
         S3ReadHandler.PATH_PREFIX,
         new S3ReadHandler(connection.getCatalog(), connection.getObjectStore(), s3Credentials));
-    http.addHandler("/v1/session", httpAuthenticator::createSession);
+    http.addPostHandler("/v1/session", httpAuthenticator::createSession);
     http.addHandler("/", new ConsoleAssets());
     // Running HTTP queries must finish before the executor closes.
     addService(http);

@@ -83,9 +83,6 @@ public final class HttpAuthenticator {
   /** Serves {@code POST /v1/session}. It needs the password, so a token cannot renew itself. */
   public void createSession(HttpExchange exchange) throws IOException {
     Credential credential = authenticatePassword(exchange);
-    if (!exchange.getRequestMethod().equals("POST")) {
-      throw new LogLakeException(ErrorCode.PROTOCOL_VIOLATION, "Expected the method POST");
-    }
     byte[] body = Json.encode(Map.of("token", sessionTokens.createToken(credential)));
     HttpResponses.sendBytes(exchange, 200, HttpResponses.JSON_TYPE, body);
   }
