@@ -37,6 +37,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [The writer's hot path](design/ingest-hot-path.md)
 - [A Kafka disk is unverified until something outside it confirms it](design/kafka-disk-verification.md)
 - [Bundled Kafka nodes with an empty or old disk](design/kafka-recovery.md)
+- [A Kafka node starts only if every patch applies](design/kafka-patch-check.md)
 - [Quiet tables: no permanent reader, and a longer interval](design/quiet-tables.md)
 - [A source position names content](design/source-positions.md)
 - [Source topics, stalls and the clock of retention](design/source-topics.md)

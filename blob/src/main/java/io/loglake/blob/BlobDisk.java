@@ -36,7 +36,7 @@ public final class BlobDisk {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlobDisk.class);
 
   private final ReplicaStore store;
-  private final DiskWitness witness;
+  private final VolatileDiskFingerprint volatileFingerprint;
   private final Path stateFile;
   private final Path lostPathsFile;
   private final Path positionFile;
@@ -66,9 +66,9 @@ public final class BlobDisk {
     previousNodeId = state.nodeId();
     state = state.withNodeId(context.nodeId());
     saveState();
-    witness = new DiskWitness(context);
-    store.setPathListener(witness::togglePath);
-    witness.compareWithPreviousRun();
+    volatileFingerprint = new VolatileDiskFingerprint(context);
+    store.setPathListener(volatileFingerprint::togglePath);
+    volatileFingerprint.compareWithPreviousRun();
   }
 
   /** Opens {@code context.dataDirectory()}, and gives it an id if it has none. */
@@ -118,8 +118,8 @@ public final class BlobDisk {
     return store;
   }
 
-  DiskWitness getWitness() {
-    return witness;
+  VolatileDiskFingerprint getVolatileFingerprint() {
+    return volatileFingerprint;
   }
 
   DiskState getState() {

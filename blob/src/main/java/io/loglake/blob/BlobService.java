@@ -354,7 +354,7 @@ public final class BlobService implements AutoCloseable {
     if (placement.isLargeCluster()) {
       placement.getNodes().forEach(node -> members.remove(node.nodeId()));
     }
-    boolean isCurrent = disk.getWitness().isCurrent();
+    boolean isCurrent = disk.getVolatileFingerprint().isCurrent();
     return Json.encode(
         new ObjectList(store.listObjects(prefix), state.withMembers(members), isCurrent));
   }

@@ -46,7 +46,7 @@ record MissingReplicas(
     Finder(BlobDisk disk, Placement placement, RpcClient client, boolean isPending) {
       this.isPending = isPending;
       this.disk = disk;
-      mayBeRolledBack = !disk.getWitness().isCurrent();
+      mayBeRolledBack = !disk.getVolatileFingerprint().isCurrent();
       this.placement = placement.createSnapshot();
       census = new ReplicaCensus(this.placement, client);
     }

@@ -180,7 +180,7 @@ final class ReplicaBackfill implements AutoCloseable {
 
   /** Returns whether the disk is current. A check against a catalog ends with its restore. */
   private boolean tryMarkCurrent() throws IOException, InterruptedException {
-    if (disk.getWitness().isCurrent()) {
+    if (disk.getVolatileFingerprint().isCurrent()) {
       return true;
     }
     // A catalog and a disk that were rolled back together would confirm each other.
@@ -196,9 +196,9 @@ final class ReplicaBackfill implements AutoCloseable {
       return false;
     }
     if (isVerifiedByCatalog || startedWithoutMarkers) {
-      disk.getWitness().markCurrent();
+      disk.getVolatileFingerprint().markCurrent();
     }
-    return disk.getWitness().isCurrent();
+    return disk.getVolatileFingerprint().isCurrent();
   }
 
   /** A catalog that named no object at the last check may name one after any change. */
@@ -301,7 +301,7 @@ final class ReplicaBackfill implements AutoCloseable {
     boolean hasLostNothing = wasCaughtUp || disk.getState().isFirstDiskOfNode(caughtUpPeers);
     boolean mayLackLastReplica = !hasLostNothing && !isVerifiedByCatalog;
     try {
-      if (wasCaughtUp && !disk.getWitness().isCurrent()) {
+      if (wasCaughtUp && !disk.getVolatileFingerprint().isCurrent()) {
         // It precedes the replicas, because their failure leaves such a disk ready.
         disk.copyMarkers(lists.values());
       }

@@ -115,7 +115,7 @@ final class ReplicaStore {
   }
 
   /** Returns whether {@code path} was known. */
-  private boolean forgetFile(String path) {
+  private boolean removeEntry(String path) {
     Long sizeBytes = sizesByPath.remove(path);
     if (sizeBytes != null) {
       pathListener.accept(path);
@@ -151,7 +151,7 @@ final class ReplicaStore {
     Lock lock = pathLocks.get(path);
     lock.lock();
     try {
-      if (Files.notExists(file) && forgetFile(path)) {
+      if (Files.notExists(file) && removeEntry(path)) {
         lostFileCount.incrementAndGet();
       }
     } finally {
@@ -469,7 +469,7 @@ final class ReplicaStore {
     try {
       if (precondition.getAsBoolean() && Files.isRegularFile(file)) {
         Files.deleteIfExists(file);
-        forgetFile(path);
+        removeEntry(path);
         Files.deleteIfExists(ReplicaFile.getChecksumFile(file));
       }
     } finally {

@@ -243,11 +243,7 @@ final class BlobCluster implements AutoCloseable {
   }
 
   void registerNode(int index, String address, NodeInfo.State state) {
-    registerNode(index, address, state, attributesByIndex.get(index));
-  }
-
-  void registerNode(
-      int index, String address, NodeInfo.State state, Map<String, String> attributes) {
+    Map<String, String> attributes = attributesByIndex.get(index);
     registeredNodes.put(
         index,
         new NodeInfo(

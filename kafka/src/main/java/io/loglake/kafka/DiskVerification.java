@@ -8,9 +8,9 @@ import io.loglake.ingest.KafkaRegistry;
 import io.loglake.kafka.log.InSyncHistory;
 import io.loglake.kafka.log.LogDirectory;
 import io.loglake.kafka.log.LogTailRecovery;
-import io.loglake.kafka.log.LogWitness;
 import io.loglake.kafka.log.ReplicaRecovery;
 import io.loglake.kafka.log.SegmentFiles;
+import io.loglake.kafka.log.VolatileLogEnds;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares a disk with those of all other nodes before Kafka starts, if neither its {@link
- * DiskGeneration} nor its {@link LogWitness} excludes a rollback. Fewer nodes do not suffice: the
- * in-sync sets that would show which ones hold every record may have been rolled back too. Only
+ * DiskGeneration} nor its {@link VolatileLogEnds} excludes a rollback. Fewer nodes do not suffice:
+ * the in-sync sets that would show which ones hold every record may have been rolled back too. Only
  * {@link StoppedPeers} may be absent, and the nodes that {@link AbsentNodes} shows to have nothing
  * that the others lack.
  */
@@ -49,7 +49,7 @@ final class DiskVerification {
   private final String nodeId;
   private final KafkaDisk disk;
   private final LogDirectory logDirectory;
-  private final LogWitness witness;
+  private final VolatileLogEnds volatileEnds;
   private final ReplicaRecovery recovery;
   private final LogTailRecovery tailRecovery;
   private final RpcClient rpcClient;
@@ -61,14 +61,14 @@ final class DiskVerification {
       String nodeId,
       KafkaDisk disk,
       LogDirectory logDirectory,
-      LogWitness witness,
+      VolatileLogEnds volatileEnds,
       ReplicaRecovery recovery,
       LogTailRecovery tailRecovery,
       RpcClient rpcClient) {
     this.nodeId = nodeId;
     this.disk = disk;
     this.logDirectory = logDirectory;
-    this.witness = witness;
+    this.volatileEnds = volatileEnds;
     this.recovery = recovery;
     this.tailRecovery = tailRecovery;
     this.rpcClient = rpcClient;
@@ -208,9 +208,9 @@ final class DiskVerification {
         return false;
       }
     }
-    var unreachedEnds = witness.findUnreachedEnds();
+    var unreachedEnds = volatileEnds.findUnreachedEnds();
     for (TopicPartition partition : SegmentFiles.listPartitions(logDirectory.getPath())) {
-      LogWitness.RecordedEnd end = unreachedEnds.get(logDirectory.readPartitionId(partition));
+      VolatileLogEnds.RecordedEnd end = unreachedEnds.get(logDirectory.readPartitionId(partition));
       if (end != null
           && peers.stream()
               .anyMatch(peer -> end.isReachedBy(logDirectory.fetchLogEnd(peer, partition)))) {

@@ -4,13 +4,13 @@ import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.kafka.log.CheckpointRepair;
-import io.loglake.kafka.log.LogWitness;
-import io.loglake.kafka.patch.LogLoaderPatch;
-import io.loglake.kafka.patch.MarkerRetainingBroker;
+import io.loglake.kafka.log.VolatileLogEnds;
+import io.loglake.kafka.patch.KafkaPatches;
+import io.loglake.kafka.patch.PatchedBroker;
 import io.loglake.kafka.patch.RaftPeerFilter;
+import io.loglake.kafka.patch.RecordingRaftLog;
 import io.loglake.kafka.patch.TransactionStartTimes;
 import io.loglake.kafka.patch.ValidatingReplicaManager;
-import io.loglake.kafka.patch.WitnessRaftLog;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
@@ -51,7 +51,7 @@ final class KafkaInstance implements AutoCloseable {
 
   private final RaftPeerFilter peerFilter = new RaftPeerFilter();
   private final SharedServer sharedServer;
-  private final MarkerRetainingBroker broker;
+  private final PatchedBroker broker;
   private final @Nullable ControllerServer controller;
   private volatile boolean isControllerRunning;
   private volatile boolean isBrokerRunning;
@@ -61,10 +61,10 @@ final class KafkaInstance implements AutoCloseable {
 
   KafkaInstance(
       KafkaConfig configuration,
-      LogWitness witness,
+      VolatileLogEnds volatileEnds,
       CheckpointRepair checkpoints,
       ValidatingReplicaManager.LogValidator logValidator) {
-    LogLoaderPatch.install();
+    KafkaPatches.installPatches();
     var storage =
         KafkaRaftServer.initializeLogDirs(
             configuration, LoggerFactory.getLogger(KafkaRaftServer.class), "");
@@ -85,20 +85,19 @@ final class KafkaInstance implements AutoCloseable {
           @Override
           public void raftManager_$eq(@Nullable KafkaRaftManager<ApiMessageAndVersion> manager) {
             if (manager != null) {
-              WitnessRaftLog.wrapLog(
+              RecordingRaftLog.wrapLog(
                   manager.client(),
                   Path.of(
                       configuration.metadataLogDir(),
                       UnifiedLog.logDirName(Topic.CLUSTER_METADATA_TOPIC_PARTITION)),
-                  witness,
+                  volatileEnds,
                   isController);
               peerFilter.wrapQueue(manager.client());
             }
             super.raftManager_$eq(manager);
           }
         };
-    broker =
-        new MarkerRetainingBroker(sharedServer, witness, checkpoints, peerFilter, logValidator);
+    broker = new PatchedBroker(sharedServer, volatileEnds, checkpoints, peerFilter, logValidator);
     controller =
         isController
             ? new ControllerServer(sharedServer, KafkaRaftServer.configSchema(), storage._2())
@@ -148,6 +147,7 @@ final class KafkaInstance implements AutoCloseable {
               return hasSpace;
             });
     isBrokerRunning = true;
+    KafkaPatches.checkBroker(broker);
   }
 
   /** Makes a {@link #startBroker} call that waits for the controllers throw. */

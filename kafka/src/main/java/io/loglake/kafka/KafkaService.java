@@ -14,7 +14,6 @@ import io.loglake.kafka.log.CheckpointRepair;
 import io.loglake.kafka.log.LogDirectory;
 import io.loglake.kafka.log.LogRepair;
 import io.loglake.kafka.log.LogTailRecovery;
-import io.loglake.kafka.log.LogWitness;
 import io.loglake.kafka.log.MetadataLogRepair;
 import io.loglake.kafka.log.PartitionIdRepair;
 import io.loglake.kafka.log.ReplicaRecovery;
@@ -23,7 +22,9 @@ import io.loglake.kafka.log.SegmentManifest;
 import io.loglake.kafka.log.SegmentRefill;
 import io.loglake.kafka.log.StrayReplicas;
 import io.loglake.kafka.log.TransactionIndexRepair;
+import io.loglake.kafka.log.VolatileLogEnds;
 import io.loglake.kafka.patch.RecordedLogSegments;
+import io.loglake.kafka.patch.UnsupportedKafkaError;
 import io.loglake.rpc.RpcClient;
 import io.loglake.rpc.RpcServer;
 import io.micrometer.core.instrument.Gauge;
@@ -82,7 +83,7 @@ public final class KafkaService implements AutoCloseable {
   private final KafkaPeers peers;
   private final ReplicaRecovery recovery;
   private final LogTailRecovery tailRecovery;
-  private final LogWitness witness;
+  private final VolatileLogEnds volatileEnds;
   private final DiskVerification verification;
   private final LogRepair repair;
   private final MetadataLogRepair metadataRepair;
@@ -142,10 +143,10 @@ public final class KafkaService implements AutoCloseable {
     exclusion = new ControllerExclusion(context);
     recovery = new ReplicaRecovery(context, topics, catalog, logDirectory);
     tailRecovery = new LogTailRecovery(logDirectory, this::isInSync, rpcServer, rpcClient);
-    witness = new LogWitness(context, logDirectory);
+    volatileEnds = new VolatileLogEnds(context, logDirectory);
     verification =
         new DiskVerification(
-            context.nodeId(), disk, logDirectory, witness, recovery, tailRecovery, rpcClient);
+            context.nodeId(), disk, logDirectory, volatileEnds, recovery, tailRecovery, rpcClient);
     verification.registerHandler(rpcServer, () -> run != null, catchUp::isInProgress);
     repair = new LogRepair(logDirectory, recovery, this::getOpenLogs, rpcServer, rpcClient);
     metadataRepair = new MetadataLogRepair(logDirectory, repair, recovery);
@@ -287,6 +288,11 @@ public final class KafkaService implements AutoCloseable {
         if (isClosed) {
           publishShutdown();
         }
+      } catch (UnsupportedKafkaError failure) {
+        isClosed = true;
+        if (!firstStart.completeExceptionally(failure)) {
+          throw failure;
+        }
       } catch (Exception | InternalError failure) {
         if (!firstStart.isDone() && (isClosed || !disk.mayHaveCausedFailure(failure))) {
           isClosed = true;
@@ -413,7 +419,7 @@ public final class KafkaService implements AutoCloseable {
         runTask(manifest::recordSegments);
       }
       run = null;
-      witness.endRun();
+      volatileEnds.endRun();
       if (current.kafka().hasFailed() || disk.isFull()) {
         // A recovery may have failed, or an append after Kafka stopped handling disk errors.
         logDirectory.markAsCrashed();
@@ -425,7 +431,7 @@ public final class KafkaService implements AutoCloseable {
   private void beginRun(SegmentManifest.Damage damage) throws IOException, InterruptedException {
     manifest.removeGapsAndManifest(damage);
     generation.markAsCurrent();
-    witness.beginRun();
+    volatileEnds.beginRun();
   }
 
   /** Validates the metadata log, and compares the partition directories with it. */
@@ -453,11 +459,11 @@ public final class KafkaService implements AutoCloseable {
     // The brokers would truncate their metadata logs to that of the only controller.
     boolean isConfirmed =
         !hasLostRecords
-            && witness.confirmsDisk(isRecorded)
+            && volatileEnds.confirmsDisk(isRecorded)
             && (isRecorded || !registry.isOnlyController(context.nodeId()));
     if (!isConfirmed) {
       // A disk that is known to be behind may have lost more than its latest writes.
-      boolean isBehind = hasLostRecords || !witness.findUnreachedEnds().isEmpty();
+      boolean isBehind = hasLostRecords || !volatileEnds.findUnreachedEnds().isEmpty();
       return verification.completeDisk(
           registry,
           isBehind ? Set.of() : stoppedPeers.listNodeIds(registry),
@@ -482,7 +488,7 @@ public final class KafkaService implements AutoCloseable {
         new Run(
             new KafkaInstance(
                 configuration,
-                witness,
+                volatileEnds,
                 checkpoints,
                 partition -> repair.repairAllSegments(partition, listPeers()) || acceptsDataLoss),
             registry,

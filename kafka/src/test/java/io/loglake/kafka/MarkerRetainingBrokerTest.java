@@ -13,7 +13,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class MarkerRetainingBrokerTest {
+class PatchedBrokerTest {
   @Test
   void writesTheCommitMarkerOnceThePartitionHasALeader(@TempDir Path directory) throws IOException {
     try (KafkaTestCluster cluster = new KafkaTestCluster(directory, 3)) {

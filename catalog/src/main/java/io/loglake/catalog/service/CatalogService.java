@@ -263,7 +263,7 @@ public final class CatalogService implements AutoCloseable {
     tasks.startTask("catalog-claim", NODE_CHECK_INTERVAL, this::renewClaimIfLeader);
     startLeaderTask("catalog-nodes", NODE_CHECK_INTERVAL, Leadership::updateNodesAndEpoch);
     startLeaderTask("catalog-backup", BACKUP_CHECK_INTERVAL, Leadership::runBackupRound);
-    startLeaderTask("catalog-settle", Duration.ofSeconds(1), Leadership::settleFiles);
+    startLeaderTask("catalog-settle", Duration.ofSeconds(1), Leadership::writeManifests);
     startLeaderTask("catalog-collect", collectionInterval, Leadership::collectGarbage);
     context
         .meterRegistry()

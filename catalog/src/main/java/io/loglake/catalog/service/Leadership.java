@@ -281,9 +281,9 @@ final class Leadership {
     return oldest.catalogTimeMillis();
   }
 
-  void settleFiles() {
+  void writeManifests() {
     if (!isSuspended()) {
-      manifestWriter.settleFiles();
+      manifestWriter.writeManifests();
     }
   }
 

@@ -35,7 +35,7 @@ final class ManifestWriter {
   }
 
   /** One settlement covers one span of time, and each of its manifests a part of the buckets. */
-  void settleFiles() {
+  void writeManifests() {
     for (TableState table : state.getLatestSnapshot().tables().values()) {
       if (table.getInlineFiles().size() < inlineFileLimit) {
         continue;

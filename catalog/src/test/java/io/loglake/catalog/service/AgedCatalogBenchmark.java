@@ -100,7 +100,7 @@ class AgedCatalogBenchmark {
       nowMillis.set(second * 1000L);
       writer.commitSecond(second);
       if (second % 600 == 0) {
-        manifestWriter.settleFiles();
+        manifestWriter.writeManifests();
         collector.expireSnapshots(
             nowMillis.get() - COMMITS_PER_HOUR * 1000L, Long.MAX_VALUE, OpenSnapshots.Usage.NONE);
         collector.collectReplacedObjects(OpenSnapshots.Usage.NONE);

@@ -214,7 +214,7 @@ final class CatalogSimulation {
         }
         case 20, 21 -> collectGarbage();
         case 22 -> collectOrphans();
-        case 23 -> new ManifestWriter(state, this::submitAsLeader, 4, random).settleFiles();
+        case 23 -> new ManifestWriter(state, this::submitAsLeader, 4, random).writeManifests();
         case 24 -> acquireLease(node);
         case 25, 26 -> advanceTime();
         case 28, 29, 30 -> removeRows(node);

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes the local metadata log intact before Kafka or any other check reads it. A repair that
- * shortens the log removes the clean-shutdown file, so that only the {@link LogWitness} or the
+ * shortens the log removes the clean-shutdown file, so that only the {@link VolatileLogEnds} or the
  * other nodes can confirm the disk.
  */
 public final class MetadataLogRepair {

@@ -22,12 +22,11 @@ public final class ChecksummedStateStore extends FileQuorumStateStore {
 
   /** Returns false if {@code client} has not created its store yet. */
   static boolean replaceStore(KafkaRaftClient<?> client) {
-    if (!(KafkaFields.readField(KafkaRaftClient.class, client, "quorum")
-        instanceof QuorumState quorum)) {
+    if (!(KafkaField.RAFT_QUORUM.readValue(client) instanceof QuorumState quorum)) {
       return false;
     }
-    var original = (QuorumStateStore) KafkaFields.readField(QuorumState.class, quorum, "store");
-    KafkaFields.writeField(quorum, "store", new ChecksummedStateStore(original.path()));
+    var original = (QuorumStateStore) KafkaField.QUORUM_STORE.readValue(quorum);
+    KafkaField.QUORUM_STORE.writeValue(quorum, new ChecksummedStateStore(original.path()));
     return true;
   }
 

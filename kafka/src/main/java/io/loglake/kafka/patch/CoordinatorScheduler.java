@@ -23,20 +23,17 @@ final class CoordinatorScheduler extends KafkaScheduler {
   static void replaceSchedulers(BrokerServer broker) {
     TransactionCoordinator transactionCoordinator = broker.transactionCoordinator();
     var transactionScheduler = new CoordinatorScheduler();
-    KafkaFields.writeField(transactionCoordinator, "scheduler", transactionScheduler);
-    KafkaFields.writeField(
-        KafkaFields.readField(TransactionCoordinator.class, transactionCoordinator, "txnManager"),
-        "scheduler",
-        transactionScheduler);
+    KafkaField.TRANSACTION_SCHEDULER.writeValue(transactionCoordinator, transactionScheduler);
+    KafkaField.TRANSACTION_MANAGER_SCHEDULER.writeValue(
+        KafkaField.TRANSACTION_MANAGER.readValue(transactionCoordinator), transactionScheduler);
 
-    Object groupCoordinator = KafkaFields.readField(BrokerServer.class, broker, "groupCoordinator");
-    Object runtime =
-        KafkaFields.readField(groupCoordinator.getClass(), groupCoordinator, "runtime");
+    Object groupCoordinator = KafkaField.GROUP_COORDINATOR.readValue(broker);
+    Object runtime = KafkaField.GROUP_RUNTIME.readValue(groupCoordinator);
     var groupScheduler = new CoordinatorScheduler();
     // The loader's constructor has started its own scheduler, which has no thread yet.
     groupScheduler.startup();
-    KafkaFields.writeField(
-        KafkaFields.readField(runtime.getClass(), runtime, "loader"), "scheduler", groupScheduler);
+    KafkaField.GROUP_LOADER_SCHEDULER.writeValue(
+        KafkaField.GROUP_LOADER.readValue(runtime), groupScheduler);
   }
 
   /** Loads are the coordinator's only such tasks, and {@code name} identifies the partition. */

@@ -7,6 +7,7 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.invoke.MethodHandles;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
@@ -26,24 +27,38 @@ public final class LogLoaderPatch {
       return;
     }
     try {
-      ClassFile classFile = ClassFile.of();
       byte[] original =
           Resources.toByteArray(Resources.getResource(UnifiedLog.class, "LogLoader.class"));
-      byte[] patched =
-          classFile.transformClass(
-              classFile.parse(original),
-              ClassTransform.transformingMethodBodies(
-                  method -> method.methodName().equalsString("recoverLog"),
-                  (code, element) -> {
-                    if (!catchesIoException(element)) {
-                      code.with(element);
-                    }
-                  }));
-      MethodHandles.privateLookupIn(UnifiedLog.class, MethodHandles.lookup()).defineClass(patched);
+      MethodHandles.privateLookupIn(UnifiedLog.class, MethodHandles.lookup())
+          .defineClass(removeHandler(original));
     } catch (IOException | IllegalAccessException exception) {
-      throw new LinkageError("Unsupported Kafka version", exception);
+      throw new UnsupportedKafkaError("cannot define LogLoader", exception);
     }
     isInstalled = true;
+  }
+
+  /** Throws unless {@code recoverLog} has exactly the one handler that this patch is meant for. */
+  static byte[] removeHandler(byte[] classBytes) {
+    AtomicInteger handlerCount = new AtomicInteger();
+    ClassFile classFile = ClassFile.of();
+    byte[] patchedBytes =
+        classFile.transformClass(
+            classFile.parse(classBytes),
+            ClassTransform.transformingMethodBodies(
+                method -> method.methodName().equalsString("recoverLog"),
+                (code, element) -> {
+                  if (catchesIoException(element)) {
+                    handlerCount.incrementAndGet();
+                  } else {
+                    code.with(element);
+                  }
+                }));
+    if (handlerCount.get() != 1) {
+      throw new UnsupportedKafkaError(
+          "expected one handler of IOException in LogLoader.recoverLog: handlerCount="
+              + handlerCount);
+    }
+    return patchedBytes;
   }
 
   private static boolean catchesIoException(CodeElement element) {

@@ -19,7 +19,7 @@ import org.apache.kafka.raft.RaftUtil;
 /**
  * Keeps a blocked peer's fetches, votes and responses from this node's Raft client, so that the two
  * commit no metadata and elect no leader together. {@link ValidatingReplicaManager} and {@link
- * WitnessFetcherManager} replicate no partition with such a peer either.
+ * RecordingFetcherManager} replicate no partition with such a peer either.
  */
 public final class RaftPeerFilter {
   private final Set<Integer> senderIds = new HashSet<>();
@@ -28,11 +28,9 @@ public final class RaftPeerFilter {
 
   /** Must be called before the thread of {@code client} starts. */
   public void wrapQueue(KafkaRaftClient<?> client) {
-    RaftMessageQueue queue =
-        (RaftMessageQueue) KafkaFields.readField(KafkaRaftClient.class, client, "messageQueue");
-    KafkaFields.writeField(
+    RaftMessageQueue queue = (RaftMessageQueue) KafkaField.RAFT_MESSAGE_QUEUE.readValue(client);
+    KafkaField.RAFT_MESSAGE_QUEUE.writeValue(
         client,
-        "messageQueue",
         new RaftMessageQueue() {
           @Override
           public Optional<QueueEntry> poll(long timeoutMillis) {

@@ -24,24 +24,20 @@ public final class RecordedLogSegments extends LogSegments {
   private RecordedLogSegments(LocalLog log) {
     super(log.topicPartition());
     this.log = log;
-    KafkaFields.writeField(
-        LogSegments.class,
-        this,
-        "segments",
-        KafkaFields.readField(LogSegments.class, log.segments(), "segments"));
+    KafkaField.SEGMENT_MAP.writeValue(this, KafkaField.SEGMENT_MAP.readValue(log.segments()));
     VarHandle.releaseFence();
   }
 
   /** Records each log whose segments have changed since the previous call. */
   public static void recordLogs(Collection<UnifiedLog> logs) throws IOException {
     for (UnifiedLog log : logs) {
-      var localLog = (LocalLog) KafkaFields.readField(UnifiedLog.class, log, "localLog");
+      var localLog = (LocalLog) KafkaField.LOCAL_LOG.readValue(log);
       if (localLog.segments() instanceof RecordedLogSegments segments && segments.isRecorded) {
         continue;
       }
-      synchronized (KafkaFields.readField(UnifiedLog.class, log, "lock")) {
+      synchronized (KafkaField.LOG_LOCK.readValue(log)) {
         if (!(localLog.segments() instanceof RecordedLogSegments)) {
-          KafkaFields.writeField(localLog, "segments", new RecordedLogSegments(localLog));
+          KafkaField.LOG_SEGMENTS.writeValue(localLog, new RecordedLogSegments(localLog));
         }
         ((RecordedLogSegments) localLog.segments()).recordSizes();
       }

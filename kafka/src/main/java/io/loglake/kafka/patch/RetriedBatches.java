@@ -112,7 +112,7 @@ final class RetriedBatches {
 
   /** Returns null unless the producer's last batch has the epoch of {@code batch}. */
   private static @Nullable ProducerState findProducerState(UnifiedLog log, RecordBatch batch) {
-    synchronized (KafkaFields.readField(UnifiedLog.class, log, "lock")) {
+    synchronized (KafkaField.LOG_LOCK.readValue(log)) {
       ProducerStateEntry entry =
           log.producerStateManager().lastEntry(batch.producerId()).orElse(null);
       return entry == null

@@ -37,7 +37,7 @@ public final class TransactionStartTimes {
           // A pending transition fails if the start changes before it completes.
           if (!metadata.pendingTransitionInProgress()
               && metadata.txnStartTimestamp() > nowMillis + ClockStepDetector.MIN_STEP.toMillis()) {
-            KafkaFields.writeField(metadata, "txnStartTimestamp", nowMillis);
+            KafkaField.TRANSACTION_START.writeValue(metadata, nowMillis);
           }
           return metadata;
         });

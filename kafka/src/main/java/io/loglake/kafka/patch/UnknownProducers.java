@@ -64,7 +64,7 @@ final class UnknownProducers {
   }
 
   private static boolean hasProducer(UnifiedLog log, long producerId) {
-    synchronized (KafkaFields.readField(UnifiedLog.class, log, "lock")) {
+    synchronized (KafkaField.LOG_LOCK.readValue(log)) {
       return log.producerStateManager().lastEntry(producerId).isPresent();
     }
   }

@@ -2,9 +2,9 @@ package io.loglake.kafka.patch;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.kafka.log.BatchHeaderRepair;
-import io.loglake.kafka.log.LogWitness;
 import io.loglake.kafka.log.MarkerScan;
 import io.loglake.kafka.log.TransactionIndexRepair;
+import io.loglake.kafka.log.VolatileLogEnds;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,8 +75,8 @@ public final class ValidatingReplicaManager extends ReplicaManager {
 
   private final RetriedBatches retriedBatches = new RetriedBatches();
   private final UnknownProducers unknownProducers = new UnknownProducers();
-  private final MarkerRetainingBroker broker;
-  private final LogWitness witness;
+  private final PatchedBroker broker;
+  private final VolatileLogEnds volatileEnds;
   private final RaftPeerFilter peerFilter;
   private final LogValidator logValidator;
   private final CountDownLatch shutdownRequest = new CountDownLatch(1);
@@ -88,13 +88,13 @@ public final class ValidatingReplicaManager extends ReplicaManager {
 
   /** Takes over the threads of {@code original}, which must not have been used. */
   ValidatingReplicaManager(
-      MarkerRetainingBroker broker,
+      PatchedBroker broker,
       ReplicaManager original,
-      LogWitness witness,
+      VolatileLogEnds volatileEnds,
       RaftPeerFilter peerFilter,
       LogValidator logValidator) {
     // The superclass constructor calls createReplicaFetcherManager.
-    this.witness = witness;
+    this.volatileEnds = volatileEnds;
     this.peerFilter = peerFilter;
     super(
         broker.config(),
@@ -125,7 +125,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
   @Override
   public ReplicaFetcherManager createReplicaFetcherManager(
       Metrics metrics, Time time, ReplicationQuotaManager quota) {
-    return new WitnessFetcherManager(this, metrics, time, quota, witness, peerFilter);
+    return new RecordingFetcherManager(this, metrics, time, quota, volatileEnds, peerFilter);
   }
 
   /**
@@ -244,7 +244,7 @@ public final class ValidatingReplicaManager extends ReplicaManager {
     for (TopicPartition deleted : delta.localChanges(localBrokerId()).deletes()) {
       Option<UnifiedLog> log = localLog(deleted);
       if (log.isDefined()) {
-        witness.recordDeletion(log.get());
+        volatileEnds.recordDeletion(log.get());
       }
     }
     super.applyDelta(delta, image);
@@ -363,7 +363,8 @@ public final class ValidatingReplicaManager extends ReplicaManager {
           && repairLock.validate(stamp)) {
         var replica = partition.getReplica(parameters.replicaId);
         // The new follower state may acknowledge records.
-        witness.recordLogEnd(partition.localLogWithEpochOrThrow(request.currentLeaderEpoch, true));
+        volatileEnds.recordLogEnd(
+            partition.localLogWithEpochOrThrow(request.currentLeaderEpoch, true));
         if (replica.isDefined()) {
           partition.updateFollowerFetchState(
               replica.get(),
@@ -447,6 +448,6 @@ public final class ValidatingReplicaManager extends ReplicaManager {
   @SuppressWarnings("unchecked")
   private static Option<AddPartitionsToTxnManager> getTransactionManager(ReplicaManager original) {
     return (Option<AddPartitionsToTxnManager>)
-        KafkaFields.readField(ReplicaManager.class, original, "addPartitionsToTxnManager");
+        KafkaField.ADD_PARTITIONS_MANAGER.readValue(original);
   }
 }

@@ -38,7 +38,7 @@ class SegmentManifestTest {
   @BeforeEach
   void createLog() throws IOException {
     manifest = new SegmentManifest(new LogDirectory(logPath, _ -> false, server, client));
-    log = LogWitnessTest.createLog(logPath);
+    log = VolatileLogEndsTest.createLog(logPath);
     directory = log.dir().toPath();
     for (int index = 0; index < 3; index++) {
       log.roll();
@@ -117,7 +117,7 @@ class SegmentManifestTest {
     closedLog.close();
     assertThat(ClosedSegments.readSizes(directory)).hasSize(3);
 
-    log = LogWitnessTest.createLog(logPath);
+    log = VolatileLogEndsTest.createLog(logPath);
     RecordedLogSegments.recordLogs(List.of(closedLog));
 
     assertThat(ClosedSegments.readSizes(directory)).isEmpty();

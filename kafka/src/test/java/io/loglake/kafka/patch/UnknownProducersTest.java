@@ -3,7 +3,7 @@ package io.loglake.kafka.patch;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.loglake.kafka.log.LogWitnessTest;
+import io.loglake.kafka.log.VolatileLogEndsTest;
 import io.loglake.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +28,7 @@ class UnknownProducersTest {
     MemoryRecords batch =
         MemoryRecords.withIdempotentRecords(
             Compression.NONE, 7, (short) 0, 1, new SimpleRecord(new byte[1]));
-    try (UnifiedLog log = LogWitnessTest.createLog(directory)) {
+    try (UnifiedLog log = VolatileLogEndsTest.createLog(directory)) {
       assertThatThrownBy(() -> log.appendAsLeader(batch, 0)).isInstanceOf(ApiException.class);
     }
   }
@@ -45,7 +45,7 @@ class UnknownProducersTest {
                             Compression.NONE, id, (short) 0, 5, new SimpleRecord(new byte[1]))
                         .firstBatch())
             .toList();
-    try (UnifiedLog log = LogWitnessTest.createLog(directory)) {
+    try (UnifiedLog log = VolatileLogEndsTest.createLog(directory)) {
       assertEquals(
           batches.size(),
           batches.stream()

@@ -36,8 +36,8 @@ import org.slf4j.LoggerFactory;
  * <p>The file has a random run id, which the disk stores too, and then one fixed-size entry for
  * each partition: topic id, partition index, leader epoch and next offset.
  */
-public final class LogWitness {
-  private static final Logger LOG = LoggerFactory.getLogger(LogWitness.class);
+public final class VolatileLogEnds {
+  private static final Logger LOG = LoggerFactory.getLogger(VolatileLogEnds.class);
   private static final int ENTRY_BYTES = 32;
 
   /** Aligns the entries, so that none spans two pages. */
@@ -60,7 +60,7 @@ public final class LogWitness {
 
   private record Entry(int index, RecordedEnd end) {}
 
-  public LogWitness(NodeContext context, LogDirectory logDirectory) {
+  public VolatileLogEnds(NodeContext context, LogDirectory logDirectory) {
     this.logDirectory = logDirectory;
     String owner = context.dataDirectory().toAbsolutePath().normalize() + "@" + context.nodeId();
     path =
@@ -70,7 +70,7 @@ public final class LogWitness {
   }
 
   /**
-   * Returns whether the disk has everything that its last run acknowledged. Without a witness, a
+   * Returns whether the disk has everything that its last run acknowledged. Without the file, a
    * clean shutdown shows that if {@code isGenerationRecorded}, because a later run would have
    * advanced the generation.
    */
@@ -111,7 +111,7 @@ public final class LogWitness {
     return ends;
   }
 
-  /** Begins an empty witness. The disk must have everything that earlier runs acknowledged. */
+  /** Begins an empty file. The disk must have everything that earlier runs acknowledged. */
   public synchronized void beginRun() throws IOException {
     byte[] runId = new byte[RUN_ID_BYTES];
     ThreadLocalRandom.current().nextBytes(runId);
@@ -122,7 +122,7 @@ public final class LogWitness {
       file = new RandomAccessFile(Files.createFile(path).toFile(), "rw");
       file.write(runId);
     } catch (IOException exception) {
-      discardWitness(exception);
+      discardFile(exception);
     }
   }
 
@@ -181,14 +181,14 @@ public final class LogWitness {
               .array());
       entries.put(partition, entry);
     } catch (IOException exception) {
-      discardWitness(exception);
+      discardFile(exception);
     }
   }
 
-  /** A witness that misses an update would confirm a rolled-back disk. */
-  private void discardWitness(IOException cause) {
+  /** A file that misses an update would confirm a rolled-back disk. */
+  private void discardFile(IOException cause) {
     LOG.warn(
-        "Cannot write the Kafka witness; after a crash this node will wait for the others: path={}, cause={}",
+        "Cannot write the volatile ends of the Kafka logs; after a crash this node will wait for the others: path={}, cause={}",
         path,
         cause.toString());
     try {

@@ -1,7 +1,7 @@
 package io.loglake.kafka.patch;
 
 import io.loglake.kafka.log.CheckpointRepair;
-import io.loglake.kafka.log.LogWitness;
+import io.loglake.kafka.log.VolatileLogEnds;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -22,15 +22,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * A broker that keeps a transaction's commit or abort marker until the partition has a leader.
- * Kafka 4.4 takes a leaderless partition to be deleted and skips its marker, so the producer's next
- * transaction decides whether those records count.
- */
-public final class MarkerRetainingBroker extends BrokerServer {
-  private static final Logger LOG = LoggerFactory.getLogger(MarkerRetainingBroker.class);
+/** Kafka's broker, with the components of this package in place of its own. */
+public final class PatchedBroker extends BrokerServer {
+  private static final Logger LOG = LoggerFactory.getLogger(PatchedBroker.class);
 
-  private final LogWitness witness;
+  private final VolatileLogEnds volatileEnds;
   private final CheckpointRepair checkpoints;
   private final RaftPeerFilter peerFilter;
   private final ValidatingReplicaManager.LogValidator logValidator;
@@ -38,14 +34,14 @@ public final class MarkerRetainingBroker extends BrokerServer {
   private volatile boolean hasFailed;
   private volatile Supplier<Set<String>> refusedTopicNames = Set::of;
 
-  public MarkerRetainingBroker(
+  public PatchedBroker(
       SharedServer sharedServer,
-      LogWitness witness,
+      VolatileLogEnds volatileEnds,
       CheckpointRepair checkpoints,
       RaftPeerFilter peerFilter,
       ValidatingReplicaManager.LogValidator logValidator) {
     super(sharedServer);
-    this.witness = witness;
+    this.volatileEnds = volatileEnds;
     this.checkpoints = checkpoints;
     this.peerFilter = peerFilter;
     this.logValidator = logValidator;
@@ -111,7 +107,7 @@ public final class MarkerRetainingBroker extends BrokerServer {
     if (validatingManager == null && super.replicaManager() instanceof ReplicaManager original) {
       original.removeMetrics();
       validatingManager =
-          new ValidatingReplicaManager(this, original, witness, peerFilter, logValidator);
+          new ValidatingReplicaManager(this, original, volatileEnds, peerFilter, logValidator);
     }
     return validatingManager;
   }
@@ -128,7 +124,11 @@ public final class MarkerRetainingBroker extends BrokerServer {
     CoordinatorScheduler.replaceSchedulers(this);
   }
 
-  /** Scala's setter, which {@link #startup} calls with a new, empty cache. */
+  /**
+   * Scala's setter, which {@link #startup} calls with a new, empty cache. Kafka 4.4 takes a
+   * leaderless partition to be deleted and skips its transaction marker, so the producer's next
+   * transaction decides whether those records count. This cache makes it wait for a leader.
+   */
   @Override
   public void metadataCache_$eq(KRaftMetadataCache emptyCache) {
     super.metadataCache_$eq(

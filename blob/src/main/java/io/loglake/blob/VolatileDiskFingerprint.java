@@ -16,15 +16,15 @@ import org.slf4j.LoggerFactory;
  * was not rolled back. After a reboot, or a crash during a write, the node has to check its disk
  * against the catalog instead. Thread-safe.
  */
-final class DiskWitness {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DiskWitness.class);
+final class VolatileDiskFingerprint {
+  private static final Logger LOGGER = LoggerFactory.getLogger(VolatileDiskFingerprint.class);
 
   private final Path file;
   private long fingerprint;
   private volatile boolean isCurrent;
   private boolean hasWriteFailed;
 
-  DiskWitness(NodeContext context) {
+  VolatileDiskFingerprint(NodeContext context) {
     String owner = context.nodeId() + "@" + context.dataDirectory().toAbsolutePath().normalize();
     file =
         Path.of(context.settings().get(WitnessSettings.DIRECTORY))
@@ -52,7 +52,7 @@ final class DiskWitness {
         Files.delete(file);
       }
     } catch (IOException exception) {
-      LOGGER.debug("The blob disk has no witness: file={}", file, exception);
+      LOGGER.debug("The blob disk has no volatile fingerprint: file={}", file, exception);
     }
   }
 
@@ -68,7 +68,7 @@ final class DiskWitness {
       Files.write(file, Longs.toByteArray(fingerprint));
     } catch (IOException exception) {
       if (!hasWriteFailed) {
-        LOGGER.warn("Cannot write the witness {}: {}", file, exception.toString());
+        LOGGER.warn("Cannot write the volatile fingerprint {}: {}", file, exception.toString());
       }
       hasWriteFailed = true;
     }

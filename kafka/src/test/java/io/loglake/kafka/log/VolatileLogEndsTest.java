@@ -29,7 +29,7 @@ import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-public class LogWitnessTest {
+public class VolatileLogEndsTest {
   private static final Uuid TOPIC_ID = Uuid.randomUuid();
 
   @Test
@@ -38,8 +38,8 @@ public class LogWitnessTest {
     Settings settings = new Settings(Map.of("catalog.witness_directory", directory.toString()));
     try (var server = new NettyRpcServer(RpcOptions.create("secret"));
         var client = new NettyRpcClient(RpcOptions.create("secret"))) {
-      LogWitness witness =
-          new LogWitness(
+      VolatileLogEnds volatileEnds =
+          new VolatileLogEnds(
               new NodeContext(
                   "kafka-1",
                   directory,
@@ -50,22 +50,22 @@ public class LogWitnessTest {
                   Clock.systemUTC(),
                   new SimpleMeterRegistry()),
               new LogDirectory(logPath, _ -> false, server, client));
-      witness.beginRun();
+      volatileEnds.beginRun();
 
       try (UnifiedLog deletedLog = createLog(logPath)) {
-        witness.recordLogEnd(deletedLog);
-        witness.recordDeletion(deletedLog);
-        witness.recordLogEnd(deletedLog);
+        volatileEnds.recordLogEnd(deletedLog);
+        volatileEnds.recordDeletion(deletedLog);
+        volatileEnds.recordLogEnd(deletedLog);
       }
       Utils.delete(logPath.resolve("events-0").toFile());
-      assertThat(witness.findUnreachedEnds()).isEmpty();
+      assertThat(volatileEnds.findUnreachedEnds()).isEmpty();
 
       try (UnifiedLog reassignedLog = createLog(logPath)) {
-        witness.recordLogEnd(reassignedLog);
+        volatileEnds.recordLogEnd(reassignedLog);
       }
       Utils.delete(logPath.resolve("events-0").toFile());
-      assertThat(witness.findUnreachedEnds()).hasSize(1);
-      witness.endRun();
+      assertThat(volatileEnds.findUnreachedEnds()).hasSize(1);
+      volatileEnds.endRun();
     }
   }
 

@@ -1,7 +1,7 @@
 package io.loglake.kafka.patch;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.loglake.kafka.log.LogWitness;
+import io.loglake.kafka.log.VolatileLogEnds;
 import java.time.Duration;
 import kafka.server.OffsetTruncationState;
 import kafka.server.ReplicaFetcherManager;
@@ -16,23 +16,23 @@ import org.apache.kafka.storage.internals.log.LogAppendInfo;
 import scala.Option;
 
 /**
- * Records a follower's log ends in the {@link LogWitness}, and its start offsets on disk, before
- * its next fetch reports them.
+ * Records a follower's log ends in the {@link VolatileLogEnds}, and its start offsets on disk,
+ * before its next fetch reports them.
  */
-final class WitnessFetcherManager extends ReplicaFetcherManager {
+final class RecordingFetcherManager extends ReplicaFetcherManager {
   private static final Duration BLOCKED_RETRY_DELAY = Duration.ofMillis(100);
 
   private final ValidatingReplicaManager replicas;
   private final ReplicationQuotaManager quota;
-  private final LogWitness witness;
+  private final VolatileLogEnds volatileEnds;
   private final RaftPeerFilter peerFilter;
 
-  WitnessFetcherManager(
+  RecordingFetcherManager(
       ValidatingReplicaManager replicas,
       Metrics metrics,
       Time time,
       ReplicationQuotaManager quota,
-      LogWitness witness,
+      VolatileLogEnds volatileEnds,
       RaftPeerFilter peerFilter) {
     super(
         replicas.config(),
@@ -44,7 +44,7 @@ final class WitnessFetcherManager extends ReplicaFetcherManager {
         replicas.brokerEpochSupplier());
     this.replicas = replicas;
     this.quota = quota;
-    this.witness = witness;
+    this.volatileEnds = volatileEnds;
     this.peerFilter = peerFilter;
   }
 
@@ -84,14 +84,14 @@ final class WitnessFetcherManager extends ReplicaFetcherManager {
         long startOffset = logStartOffset(partition);
         var result = super.processPartitionData(partition, fetchOffset, leaderEpoch, data);
         hasNewStartOffset |= logStartOffset(partition) != startOffset;
-        witness.recordLogEnd(replicas.localLogOrException(partition));
+        volatileEnds.recordLogEnd(replicas.localLogOrException(partition));
         return result;
       }
 
       @Override
       public void truncate(TopicPartition partition, OffsetTruncationState state) {
         super.truncate(partition, state);
-        witness.recordLogEnd(replicas.localLogOrException(partition));
+        volatileEnds.recordLogEnd(replicas.localLogOrException(partition));
       }
     };
   }
