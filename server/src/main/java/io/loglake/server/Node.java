@@ -68,6 +68,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Deque;
@@ -162,15 +163,10 @@ public final class Node implements AutoCloseable {
             0,
             Clock.systemUTC(),
             meterRegistry);
-    String adminPassword = settings.get(ServerSettings.ADMIN_PASSWORD);
-    Authenticator authenticator = new Authenticator(adminPassword, this::findStoredCredential);
-    SessionTokens sessionTokens =
-        new SessionTokens(
-            authenticator,
-            settings.get(NodeSettings.CLUSTER_SECRET),
-            adminPassword,
-            processContext.clock());
-    HttpAuthenticator httpAuthenticator = new HttpAuthenticator(authenticator, sessionTokens);
+    Authenticator authenticator =
+        new Authenticator(settings.get(ServerSettings.ADMIN_PASSWORD), this::findStoredCredential);
+    HttpAuthenticator httpAuthenticator =
+        createHttpAuthenticator(authenticator, processContext.clock());
     HttpListener http = addService(new HttpListener(settings, ServerSettings.HTTP_PORT));
     MonitoringEndpoints.register(
         http,
@@ -294,6 +290,17 @@ public final class Node implements AutoCloseable {
             connection.getObjectStore(),
             rpcServer,
             connection.getRpcClient()));
+  }
+
+  private HttpAuthenticator createHttpAuthenticator(
+      Authenticator authenticator, InstantSource clock) {
+    return new HttpAuthenticator(
+        authenticator,
+        new SessionTokens(
+            authenticator,
+            settings.get(NodeSettings.CLUSTER_SECRET),
+            settings.get(ServerSettings.ADMIN_PASSWORD),
+            clock));
   }
 
   private void startQuery(
