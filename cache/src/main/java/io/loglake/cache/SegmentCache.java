@@ -14,7 +14,6 @@ import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.cache.segment.SegmentTable;
 import io.loglake.cache.shard.FileSet;
-import io.loglake.cache.shard.IndexSources;
 import io.loglake.cache.shard.KeySegments;
 import io.loglake.cache.shard.ReplacementBudget;
 import io.loglake.cache.shard.ShardCache;
@@ -87,7 +86,6 @@ public final class SegmentCache implements AutoCloseable {
   private final ValueSegments valueSegments;
   private final Semaphore largeBuildPermits;
   private final ReplacementBudget replacementBudget;
-  private final IndexSources indexSources;
 
   /** The rows that standby shards may still load; negative after a large segment. */
   private final AtomicLong standbyRowBudget = new AtomicLong();
@@ -141,7 +139,7 @@ public final class SegmentCache implements AutoCloseable {
     replacementBudget = new ReplacementBudget(clock, node.coreCount());
     maxIndexHeapBytes = node.heapBytes() / 16;
     columnHeapLimit = new ColumnHeapLimit(node.heapBytes());
-    indexSources = new IndexSources(node.heapBytes() / 100);
+
     standbyRowsPerHousekeeping =
         STANDBY_ROWS_PER_CORE_SECOND
             * node.coreCount()
@@ -204,7 +202,6 @@ public final class SegmentCache implements AutoCloseable {
                           valueSegments,
                           largeBuildPermits,
                           replacementBudget,
-                          indexSources,
                           standbyRowBudget,
                           keyOrdinals,
                           keyOrdinalBudget),
@@ -393,7 +390,6 @@ public final class SegmentCache implements AutoCloseable {
   public long getHeapBytes() {
     return loader.getMemory().getReservedBytes()
         + dictionaryBudget.getHeapBytes()
-        + indexSources.getHeapBytes()
         + readers.getSizeBytes();
   }
 

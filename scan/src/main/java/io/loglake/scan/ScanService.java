@@ -2,7 +2,6 @@ package io.loglake.scan;
 
 import io.loglake.cache.CacheSettings;
 import io.loglake.cache.SegmentCache;
-import io.loglake.cache.shard.IndexSources;
 import io.loglake.cache.shard.TableCache;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Setting;
@@ -119,17 +118,12 @@ public class ScanService implements AutoCloseable {
       TableSnapshot snapshot, List<Shard> shards, QueryContext context, StreamingPolicy policy) {
     TableCache table = cache.getTable(snapshot);
     PathSelector selector = new PathSelector(policy);
-    PlanSource source =
-        new LeasingSource(
-            table,
-            dictionaries ->
-                new ShardSource(
-                    new ScanScope(
-                        table, dictionaries, snapshot, shards, List.of(), context, resources),
-                    selector));
-    return node ->
-        ScopedValue.where(IndexSources.CURRENT_SOURCE, new RepeatableScan(this, node))
-            .call(() -> source.tryOpen(node));
+    return new LeasingSource(
+        table,
+        dictionaries ->
+            new ShardSource(
+                new ScanScope(table, dictionaries, snapshot, shards, List.of(), context, resources),
+                selector));
   }
 
   /** Returns whether {@code plan} scans only the last day, and the cache keeps that day. */

@@ -84,6 +84,11 @@ public final class TableCodecs {
     return current;
   }
 
+  /** Returns the argument for which {@link Generation#qualifyKey} has returned {@code key}. */
+  public static BlockKey unqualifyKey(BlockKey key) {
+    return key instanceof GenerationIndex index ? index.index : key;
+  }
+
   /** Returns the current generation, whose dictionaries stay readable until its release. */
   public synchronized Generation acquireGeneration() {
     current.referenceCount++;

@@ -61,6 +61,14 @@ public final class DerivedColumns {
     return getState(column).hasFailed() ? null : column;
   }
 
+  /** Returns the column with {@code fieldId}, or null if it {@link #isObsolete}. */
+  public @Nullable Column findColumn(int fieldId) {
+    return columnByDerivation.asMap().values().stream()
+        .filter(column -> column.fieldId() == fieldId && !isObsolete(column))
+        .findAny()
+        .orElse(null);
+  }
+
   /** Returns the state of a result of {@link #findColumn}. */
   public DerivedColumn getState(Column column) {
     return Objects.requireNonNull(stateByColumn.getIfPresent(column));

@@ -1,9 +1,9 @@
 package io.loglake.cache.segment;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.MapMaker;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockGroup;
-import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.KeyPacking;
 import io.loglake.cache.column.TextKeyColumn;
@@ -16,6 +16,7 @@ import io.loglake.core.vector.BytesVector;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -33,8 +34,9 @@ public final class KeyOrdinals {
   private static final int MIN_STALE_LIMIT = 4096;
 
   /** Identifies this numbering's blocks without keeping it reachable. */
-  private final BlockKey.Index blockKey = new BlockKey.Index() {};
+  private final Object identity = new Object();
 
+  private final RunOrdinals runOrdinals = new RunOrdinals(identity);
   private final ValueTable table;
   private final AtomicInteger limit = new AtomicInteger(1);
   private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -47,6 +49,24 @@ public final class KeyOrdinals {
 
   private final KeyOrdinalBudget budget;
 
+  private record RunOrdinals(Object numbering) implements IndexType {
+    @Override
+    public List<Integer> listInputs() {
+      return List.of();
+    }
+
+    @Override
+    public IndexType adaptTo(SegmentReader reader) {
+      return reader.getKeyOrdinals().runOrdinals;
+    }
+
+    @Override
+    public Block buildBlock(SegmentReader reader) {
+      Preconditions.checkState(equals(adaptTo(reader)), "The reader has other key ordinals");
+      return reader.getKeyOrdinals().buildBlock(reader);
+    }
+  }
+
   public KeyOrdinals(DataType type, KeyOrdinalBudget budget) {
     this.budget = budget;
     table = ValueTable.create(type, budget::addBytes);
@@ -54,12 +74,12 @@ public final class KeyOrdinals {
 
   /** Returns the address of an int array with the ordinal of each run of {@code reader}. */
   public long getRunOrdinals(SegmentReader reader) {
-    return reader.getDerivedBlock(blockKey, () -> buildBlock(reader)).getSection(0);
+    return reader.getIndex(runOrdinals).getSection(0);
   }
 
   /** Returns what the key of a block that holds ordinals must include. */
-  public BlockKey.Index getBlockName() {
-    return blockKey;
+  public Object getIdentity() {
+    return identity;
   }
 
   /** Returns the keys of {@code ordinals}. */

@@ -2,6 +2,8 @@ package io.loglake.cache.segment;
 
 import io.loglake.core.CpuAccount;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.Column;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The query or background task on whose behalf segments are read. */
@@ -9,6 +11,11 @@ public interface ReadContext {
   ObjectStore.ReadPriority getPriority();
 
   DictionaryLease getDictionaries();
+
+  /** Returns the columns of the scan, which the table may have dropped since. */
+  default List<Column> getScanColumns() {
+    return List.of();
+  }
 
   /** Returns whether the scan is treated like one with a rare column, whatever its columns. */
   default boolean isCostly() {

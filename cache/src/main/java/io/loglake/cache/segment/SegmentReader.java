@@ -1,5 +1,6 @@
 package io.loglake.cache.segment;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import com.google.common.collect.Lists;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockGroup;
@@ -19,6 +20,7 @@ import io.loglake.core.CpuAccount;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.Batch;
@@ -67,6 +69,9 @@ public final class SegmentReader implements AutoCloseable {
   private static final long INDEX_WAIT_MILLIS = 1000;
 
   private static final int DERIVED_BATCH_ROWS = 4096;
+
+  /** All segments share one instance of a key, which the heap budget counts once. */
+  private static final Interner<IndexType> INDEX_TYPES = Interner.newWeakInterner();
 
   private final Segment segment;
   private final SegmentTable table;
@@ -193,7 +198,42 @@ public final class SegmentReader implements AutoCloseable {
     return blocks.containsKey(blockKey) || segment.getBlocks().isQuickToRead(blockKey);
   }
 
-  /** Returns the block {@code blockKey}, which {@code builder} computes from this segment alone. */
+  /** Returns the block of {@code type}, and builds it if it is not cached. */
+  public Block getIndex(IndexType type) {
+    return findBlock(type) instanceof Block block
+        ? block
+        : getDerivedBlock(INDEX_TYPES.intern(type), () -> type.buildBlock(this));
+  }
+
+  /** Returns the column of one of {@link IndexType#listInputs}. */
+  public Column getInput(int fieldId) {
+    return context.getScanColumns().stream()
+        .filter(column -> column.fieldId() == fieldId)
+        .findAny()
+        .orElseGet(() -> Objects.requireNonNull(table.findColumn(fieldId)));
+  }
+
+  /** Returns the numbering of the keys of the segment's shard. */
+  public KeyOrdinals getKeyOrdinals() {
+    return context.getDictionaries().getKeyOrdinals(segment.getShard());
+  }
+
+  public ReadContext getContext() {
+    return context;
+  }
+
+  public SegmentTable getTable() {
+    return table;
+  }
+
+  public Shard getShard() {
+    return segment.getShard();
+  }
+
+  /**
+   * Returns the block {@code blockKey}, which {@code builder} computes from this segment alone. One
+   * pass that builds several indexes caches each through this method.
+   */
   public Block getDerivedBlock(BlockKey blockKey, Supplier<Block> builder) {
     Block block = findBlock(blockKey);
     if (block != null) {
@@ -235,7 +275,7 @@ public final class SegmentReader implements AutoCloseable {
 
     if (!hasRareColumn) {
       context.recordIndexBuild(cpuNanos);
-      table.recordIndexBuild(qualifiedKey);
+
       table.loader.getMissNanos().add(isRebuild ? cpuNanos : 0);
     }
     table.blocks.insertBlock(

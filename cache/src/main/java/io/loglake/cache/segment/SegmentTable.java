@@ -2,7 +2,6 @@ package io.loglake.cache.segment;
 
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.block.BlockGroup;
-import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.column.ColumnCodec;
 import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.derived.Derivation;
@@ -72,8 +71,6 @@ public abstract class SegmentTable {
 
   /** Returns a reference that the caller must release. */
   protected abstract KeyOrdinals acquireKeyOrdinals(Shard shard);
-
-  protected abstract void recordIndexBuild(BlockKey qualifiedKey);
 
   /** Makes {@code snapshot} the latest one, unless a later one is known. */
   public void observeSnapshot(TableSnapshot snapshot) {
@@ -177,6 +174,17 @@ public abstract class SegmentTable {
 
   public TableSchema getSchema() {
     return latest.getDefinition().schema();
+  }
+
+  /**
+   * Returns the stored or derived column with {@code fieldId}, or null if new queries cannot read
+   * it.
+   */
+  @Nullable Column findColumn(int fieldId) {
+    return getSchema().columns().stream()
+        .filter(column -> column.fieldId() == fieldId)
+        .findAny()
+        .orElseGet(() -> derivedColumns.findColumn(fieldId));
   }
 
   /** Returns the buckets of the owned shards, except those of time stripes. */

@@ -4,6 +4,8 @@ import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey.Structure;
 import io.loglake.cache.segment.BackgroundReadContext;
 import io.loglake.cache.segment.DictionaryLease;
+import io.loglake.cache.segment.IndexBuilder;
+import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.ReadContext;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
@@ -19,6 +21,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -179,9 +182,10 @@ public final class ShardMaintenance {
     return !set.isFresh() && set.estimatedRowCount >= SegmentLoader.SMALL_SEGMENT_ROWS;
   }
 
-  private void buildIndexesInUse(List<FileSet> replacedSets, FileSet newSet) {
+  private static void buildIndexesInUse(List<FileSet> replacedSets, FileSet newSet) {
     if (isIndexedInBackground(newSet)) {
-      table.getIndexSources().buildIndexesInUse(shard, replacedSets, newSet);
+      Map<IndexType, Float> scoreByType = IndexBuilder.findIndexesInUse(listSegments(replacedSets));
+      newSet.segments.forEach(segment -> IndexBuilder.buildIndexes(segment, scoreByType));
     }
   }
 

@@ -3,7 +3,6 @@ package io.loglake.cache.shard;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.collect.Lists;
 import io.loglake.cache.block.BlockGroup;
-import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.segment.KeyOrdinalBudget;
 import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.cache.segment.Segment;
@@ -40,7 +39,6 @@ public final class TableCache extends SegmentTable {
   final ValueSegments valueSegments;
   private final Semaphore largeBuildPermits;
   private final ReplacementBudget replacementBudget;
-  private final IndexSources indexSources;
   private final AtomicLong standbyRowBudget;
   final Map<Shard, ShardCache> shards = new ConcurrentHashMap<>();
   private volatile Set<Shard> standbyShards = Set.of();
@@ -62,7 +60,6 @@ public final class TableCache extends SegmentTable {
       ValueSegments valueSegments,
       Semaphore largeBuildPermits,
       ReplacementBudget replacementBudget,
-      IndexSources indexSources,
       AtomicLong standbyRowBudget,
       Cache<ShardCache, KeyOrdinals> keyOrdinals,
       KeyOrdinalBudget keyOrdinalBudget) {}
@@ -77,7 +74,7 @@ public final class TableCache extends SegmentTable {
     valueSegments = resources.valueSegments;
     largeBuildPermits = resources.largeBuildPermits;
     replacementBudget = resources.replacementBudget;
-    indexSources = resources.indexSources;
+
     standbyRowBudget = resources.standbyRowBudget;
     keyOrdinals = resources.keyOrdinals;
     keyOrdinalBudget = resources.keyOrdinalBudget;
@@ -104,10 +101,6 @@ public final class TableCache extends SegmentTable {
 
   public ReplacementBudget getReplacementBudget() {
     return replacementBudget;
-  }
-
-  public IndexSources getIndexSources() {
-    return indexSources;
   }
 
   public Map<Shard, ShardCache> getShards() {
@@ -269,11 +262,6 @@ public final class TableCache extends SegmentTable {
     if (!(snapshot instanceof UnpublishedSnapshot)) {
       super.observeSnapshot(snapshot);
     }
-  }
-
-  @Override
-  protected void recordIndexBuild(BlockKey qualifiedKey) {
-    indexSources.recordBuild(qualifiedKey);
   }
 
   public void addCompaction(TableChange change) {

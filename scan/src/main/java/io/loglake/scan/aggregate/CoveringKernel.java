@@ -27,8 +27,8 @@ import io.loglake.scan.covering.GroupCounts;
 import io.loglake.scan.covering.TimeGroups;
 import io.loglake.scan.filter.BlockName;
 import io.loglake.scan.filter.Condition;
+import io.loglake.scan.filter.KernelDeclinedException;
 import io.loglake.scan.task.Kernel;
-import io.loglake.scan.task.KernelDeclinedException;
 import io.loglake.scan.task.KernelDriver;
 import io.loglake.scan.task.ResultMemory;
 import io.loglake.scan.task.ScanTask;
@@ -253,7 +253,7 @@ public final class CoveringKernel implements Kernel<Batch> {
     KeyOrdinals ordinals = split.getOrdinals();
     for (SegmentReader segment : split.getSegments()) {
       task.context.checkCanceled();
-      CoveringIndex index = CoveringIndex.open(segment, ordinals, indexedColumn, false);
+      CoveringIndex index = CoveringIndex.open(segment, indexedColumn.fieldId(), false);
       if (index.hasManySeries() && (condition == null || condition.getValues() == null)) {
         throw new KernelDeclinedException(
             Counter.DECLINED_GROUPS, "the column varies within the runs of many keys");
@@ -267,7 +267,7 @@ public final class CoveringKernel implements Kernel<Batch> {
       scan.addSegment(query, index, codeRanges);
       if (codeRanges.length > 0 && codeRanges[0] == ValueDictionary.NULL_CODE) {
         scan.addSegment(
-            query, CoveringIndex.open(segment, ordinals, indexedColumn, true), NULL_RANGE);
+            query, CoveringIndex.open(segment, indexedColumn.fieldId(), true), NULL_RANGE);
       }
       rowCount += index.getSegmentRowCount();
       segment.close();

@@ -21,6 +21,18 @@ public record ColumnGroups(Column column, ValueDictionary dictionary) implements
   /** The reference of an entry that lists its rows. */
   private static final int LISTED_ROWS = Integer.MIN_VALUE;
 
+  private record References(int fieldId) implements CoveringIndex.Part {
+    @Override
+    public List<Integer> listInputs() {
+      return List.of(fieldId);
+    }
+
+    @Override
+    public Block buildBlock(CoveringIndex index) {
+      return buildReferences(index, index.reader.getInput(fieldId));
+    }
+  }
+
   @Override
   public int getGroupLimit() {
     return dictionary.getCodeLimit();
@@ -33,7 +45,7 @@ public record ColumnGroups(Column column, ValueDictionary dictionary) implements
 
   @Override
   public Reader bind(CoveringIndex index) {
-    Block block = index.getPart(column.fieldId(), () -> buildBlock(index));
+    Block block = index.getPart(new References(column.fieldId()));
     return new ColumnReader(
         index,
         block.getSection(0),
@@ -41,7 +53,7 @@ public record ColumnGroups(Column column, ValueDictionary dictionary) implements
   }
 
   /** A reference is a code, or the complement of the first entry of a run in the column. */
-  private Block buildBlock(CoveringIndex index) {
+  private static Block buildReferences(CoveringIndex index, Column column) {
     FixedColumn codes = CoveringIndex.getCodes(index.reader, column);
     int[] references = new int[index.entryCount];
     int allBits = 0;

@@ -1,18 +1,19 @@
 package io.loglake.scan.covering;
 
+import static io.loglake.core.ShortLists.concatLists;
+
 import io.loglake.cache.block.Block;
-import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.FixedColumn;
-import io.loglake.cache.segment.KeyOrdinals;
+import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.scan.filter.Bitmaps;
+import io.loglake.scan.filter.KernelDeclinedException;
 import io.loglake.scan.filter.RunBoundaries;
-import io.loglake.scan.task.KernelDeclinedException;
-import java.util.function.Supplier;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,10 +52,46 @@ public final class CoveringIndex {
   private final long seriesRecords;
   private @Nullable RunBoundaries boundaries;
 
-  private record IndexName(int fieldId, boolean isOfNulls, Object numbering)
-      implements BlockKey.Index {}
+  private record Type(int fieldId, boolean isOfNulls, Object numbering) implements IndexType {
+    @Override
+    public List<Integer> listInputs() {
+      return List.of(fieldId);
+    }
 
-  private record PartName(int fieldId, boolean isOfNulls, Object part) implements BlockKey.Index {}
+    @Override
+    public IndexType adaptTo(SegmentReader reader) {
+      return new Type(fieldId, isOfNulls, reader.getKeyOrdinals().getIdentity());
+    }
+
+    @Override
+    public Block buildBlock(SegmentReader reader) {
+      return new CoveringIndexBuilder(
+              reader,
+              reader.getKeyOrdinals(),
+              getCodes(reader, reader.getInput(fieldId), INDEXED_CODE_LIMIT),
+              isOfNulls)
+          .buildBlock();
+    }
+  }
+
+  /** Data of other columns in the order of the entries. It holds no key ordinals. */
+  interface Part {
+    List<Integer> listInputs();
+
+    Block buildBlock(CoveringIndex index);
+  }
+
+  private record PartType(int fieldId, boolean isOfNulls, Part part) implements IndexType {
+    @Override
+    public List<Integer> listInputs() {
+      return concatLists(List.of(fieldId), part.listInputs());
+    }
+
+    @Override
+    public Block buildBlock(SegmentReader reader) {
+      return part.buildBlock(open(reader, fieldId, isOfNulls));
+    }
+  }
 
   private CoveringIndex(SegmentReader reader, int fieldId, boolean isOfNulls, Block block) {
     this.reader = reader;
@@ -74,17 +111,11 @@ public final class CoveringIndex {
     seriesRecords = block.getSection(5);
   }
 
-  /** Throws {@link KernelDeclinedException} if {@code column} has no codes or too many entries. */
-  public static CoveringIndex open(
-      SegmentReader reader, KeyOrdinals ordinals, Column column, boolean isOfNulls) {
+  /** Throws {@link KernelDeclinedException} if the column has no codes or too many entries. */
+  public static CoveringIndex open(SegmentReader reader, int fieldId, boolean isOfNulls) {
     Block block =
-        reader.getDerivedBlock(
-            new IndexName(column.fieldId(), isOfNulls, ordinals.getBlockName()),
-            () ->
-                new CoveringIndexBuilder(
-                        reader, ordinals, getCodes(reader, column, INDEXED_CODE_LIMIT), isOfNulls)
-                    .buildBlock());
-    return new CoveringIndex(reader, column.fieldId(), isOfNulls, block);
+        reader.getIndex(new Type(fieldId, isOfNulls, reader.getKeyOrdinals().getIdentity()));
+    return new CoveringIndex(reader, fieldId, isOfNulls, block);
   }
 
   static FixedColumn getCodes(SegmentReader reader, Column column) {
@@ -110,9 +141,8 @@ public final class CoveringIndex {
     return segmentRowCount;
   }
 
-  /** Returns a block with data of another column in the order of the entries. */
-  Block getPart(Object part, Supplier<Block> builder) {
-    return reader.getDerivedBlock(new PartName(fieldId, isOfNulls, part), builder);
+  Block getPart(Part part) {
+    return reader.getIndex(new PartType(fieldId, isOfNulls, part));
   }
 
   /** Returns the number of lists whose code is below {@code code}. */

@@ -10,7 +10,7 @@ import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.scan.filter.Bitmaps;
-import io.loglake.scan.task.KernelDeclinedException;
+import io.loglake.scan.filter.KernelDeclinedException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;

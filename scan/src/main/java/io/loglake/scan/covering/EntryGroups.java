@@ -3,7 +3,7 @@ package io.loglake.scan.covering;
 import io.loglake.cache.dictionary.ValueDictionary;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.memory.QueryContext.Counter;
-import io.loglake.scan.task.KernelDeclinedException;
+import io.loglake.scan.filter.KernelDeclinedException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

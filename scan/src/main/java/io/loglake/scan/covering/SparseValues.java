@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,17 @@ final class SparseValues implements EntryValues {
   private int nextValue;
   private int endValue;
 
-  private record ValuesName(int fieldId) {}
+  private record Values(int fieldId) implements CoveringIndex.Part {
+    @Override
+    public List<Integer> listInputs() {
+      return List.of(fieldId);
+    }
+
+    @Override
+    public Block buildBlock(CoveringIndex index) {
+      return SparseValues.buildBlock(index, index.reader.getInput(fieldId));
+    }
+  }
 
   private SparseValues(Block block, int fieldId) {
     this.fieldId = fieldId;
@@ -53,13 +64,17 @@ final class SparseValues implements EntryValues {
   /** Returns null if {@code column} has too many values. */
   static @Nullable SparseValues tryOpen(
       CoveringIndex index, Column column, EntryGroups.Reader groups) {
-    Block block = index.getPart(new ValuesName(column.fieldId()), () -> buildBlock(index, column));
-    if (block.getSizeBytes() == 0) {
-      return null;
+    SparseValues values = tryOpen(index, column.fieldId());
+    if (values != null) {
+      values.valueGroups = groups.findValueGroups(values);
     }
-    SparseValues values = new SparseValues(block, column.fieldId());
-    values.valueGroups = groups.findValueGroups(values);
     return values;
+  }
+
+  /** As the other overload, for a caller that reads no groups. */
+  static @Nullable SparseValues tryOpen(CoveringIndex index, int fieldId) {
+    Block block = index.getPart(new Values(fieldId));
+    return block.getSizeBytes() == 0 ? null : new SparseValues(block, fieldId);
   }
 
   @Override

@@ -2,7 +2,7 @@ package io.loglake.scan.covering;
 
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.engine.memory.QueryContext.Counter;
-import io.loglake.scan.task.KernelDeclinedException;
+import io.loglake.scan.filter.KernelDeclinedException;
 import java.util.Arrays;
 
 /**

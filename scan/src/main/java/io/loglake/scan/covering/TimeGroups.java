@@ -3,15 +3,10 @@ package io.loglake.scan.covering;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.CodeMatcher;
 import io.loglake.cache.block.NativeMemory;
-import io.loglake.cache.column.Runs;
-import io.loglake.cache.column.TimeColumn;
-import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.core.vector.LongVector;
-import it.unimi.dsi.fastutil.chars.CharArrayList;
 import java.io.Reader;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,20 +17,11 @@ import org.jspecify.annotations.Nullable;
  * 65,536 bins of a query.
  */
 public final class TimeGroups implements EntryGroups {
-  private final Bins bins;
+  private final TimeBins bins;
   private final long firstBin;
   private final int binCount;
 
-  private record Bins(long widthMillis, long originMillis) {
-    long findBin(long timeMillis) {
-      return Math.floorDiv(timeMillis, widthMillis)
-          - (Math.floorMod(timeMillis, widthMillis) < originMillis ? 1 : 0);
-    }
-  }
-
-  private record ValueBinsName(Bins bins, int fieldId) {}
-
-  private TimeGroups(Bins bins, long firstBin, int binCount) {
+  private TimeGroups(TimeBins bins, long firstBin, int binCount) {
     this.bins = bins;
     this.firstBin = firstBin;
     this.binCount = binCount;
@@ -47,7 +33,7 @@ public final class TimeGroups implements EntryGroups {
    */
   public static @Nullable TimeGroups tryCreate(
       long widthMillis, long originMillis, TimeRange times) {
-    Bins bins = new Bins(widthMillis, originMillis);
+    TimeBins bins = new TimeBins(widthMillis, originMillis);
     long firstBin = bins.findBin(times.minMillis());
     long binCount = Math.max(0, bins.findBin(times.maxMillis()) - firstBin + 1);
     return times.minMillis() == Long.MIN_VALUE || binCount > 1 << Character.SIZE
@@ -64,70 +50,13 @@ public final class TimeGroups implements EntryGroups {
   public List<ColumnVector> decodeGroups(int[] groups) {
     long[] starts = new long[groups.length];
     Arrays.setAll(
-        starts, index -> (firstBin + groups[index]) * bins.widthMillis + bins.originMillis);
+        starts, index -> (firstBin + groups[index]) * bins.widthMillis() + bins.originMillis());
     return List.of(new LongVector(starts, null, starts.length));
   }
 
   @Override
   public Reader bind(CoveringIndex index) {
-    return new BinPairReader(index, index.getPart(bins, () -> buildBlock(index)));
-  }
-
-  private Block buildBlock(CoveringIndex index) {
-    char[] binByRow = computeRowBins(index.reader);
-    int[] firstBinPairs = new int[index.entryCount + 1];
-    CharArrayList binPairs = new CharArrayList();
-    char[] listedBins = new char[Math.min(binByRow.length, CoveringIndexBuilder.MAX_ENTRY_ROWS)];
-    for (int entry = 0; entry < index.entryCount; entry++) {
-      int source = index.getSource(entry);
-      int length = index.getLength(entry);
-      if (source >= 0) {
-        addBinPairs(binByRow, index.reader.getRuns().getStart(source), length, binPairs);
-      } else {
-        for (int offset = 0; offset < length; offset++) {
-          listedBins[offset] = binByRow[index.getListedRow(~source + offset)];
-        }
-        addBinPairs(listedBins, 0, length, binPairs);
-      }
-      firstBinPairs[entry + 1] = binPairs.size() / 2;
-    }
-    return Block.create(
-        new long[0],
-        MemorySegment.ofArray(firstBinPairs),
-        MemorySegment.ofArray(binPairs.toCharArray()));
-  }
-
-  private static void addBinPairs(char[] rowBins, int from, int length, CharArrayList binPairs) {
-    for (int row = from, end = from + length; row < end; ) {
-      // The first row that differs from the next one is the last of its bin.
-      int lastOffset = Arrays.mismatch(rowBins, row, end - 1, rowBins, row + 1, end);
-      int count = lastOffset < 0 ? end - row : lastOffset + 1;
-      binPairs.add(rowBins[row]);
-      binPairs.add((char) count);
-      row += count;
-    }
-  }
-
-  /** Returns the low bits of the bin of each row. */
-  private char[] computeRowBins(SegmentReader reader) {
-    Runs runs = reader.getRuns();
-    TimeColumn column = reader.getTimes();
-    char[] binByRow = new char[runs.getRowCount()];
-    for (int run = 0; run < runs.getRunCount(); run++) {
-      computeRunBins(runs, column, run, binByRow);
-    }
-    return binByRow;
-  }
-
-  private void computeRunBins(Runs runs, TimeColumn column, int run, char[] binByRow) {
-    long runTime = runs.getMinTime(run);
-    for (int row = runs.getStart(run), end = runs.getStart(run + 1); row < end; ) {
-      long bin = bins.findBin(runTime + column.getOffset(row));
-      long endOffset = (bin + 1) * bins.widthMillis + bins.originMillis - runTime;
-      do {
-        binByRow[row++] = (char) bin;
-      } while (row < end && column.getOffset(row) < endOffset);
-    }
+    return new BinPairReader(index, index.getPart(bins));
   }
 
   private final class BinPairReader extends Reader {
@@ -202,33 +131,11 @@ public final class TimeGroups implements EntryGroups {
 
     @Override
     long findValueGroups(SparseValues values) {
-      return index
-          .getPart(new ValueBinsName(bins, values.fieldId), () -> buildValueBins(values))
-          .getSection(0);
-    }
-
-    private Block buildValueBins(SparseValues values) {
-      char[] valueBins = new char[values.valueCount];
-      for (int value = 0, entry = -1, binPair = 0, start = 0; value < valueBins.length; value++) {
-        if (values.getEntry(value) != entry) {
-          entry = values.getEntry(value);
-          binPair = getFirstBinPair(entry);
-          start = 0;
-        }
-        while (values.getOffset(value) >= start + getBinPairLength(binPair)) {
-          start += getBinPairLength(binPair++);
-        }
-        valueBins[value] = (char) NativeMemory.getUnsignedShort(binPairs, 2L * binPair);
-      }
-      return Block.create(new long[0], MemorySegment.ofArray(valueBins));
+      return index.getPart(new TimeBins.ValueBins(bins, values.fieldId)).getSection(0);
     }
 
     private int getFirstBinPair(int entry) {
       return NativeMemory.getInt(firstBinPairs, entry);
-    }
-
-    private int getBinPairLength(int binPair) {
-      return NativeMemory.getUnsignedShort(binPairs, 2L * binPair + 1);
     }
   }
 }

@@ -5,8 +5,11 @@ import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.SegmentReader;
+import io.loglake.engine.memory.QueryContext.Counter;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 
 /** The cached result of a filter: one bit per row and two per run. */
 public final class BitmapFilter implements RowFilter {
@@ -14,6 +17,39 @@ public final class BitmapFilter implements RowFilter {
   private final long anyBitmap;
   private final long allBitmap;
   private final long rowBitmap;
+
+  /** The rows that pass a condition on one coded column. */
+  public static final class Type extends ConditionIndexType {
+    private final ConditionDefinition definition;
+
+    public Type(ConditionDefinition definition) {
+      super(definition.getName());
+      this.definition = definition;
+    }
+
+    @Override
+    protected List<ConditionDefinition> listConditions() {
+      return List.of(definition);
+    }
+
+    @Override
+    public void buildTogether(SegmentReader reader, List<IndexType> types) {
+      types.forEach(type -> IndexBuilds.tryRun(() -> reader.getIndex(type)));
+    }
+
+    @Override
+    public Block buildBlock(SegmentReader reader) {
+      Condition condition = definition.createCondition(reader);
+      // The column is loaded first, so that the dictionary has all codes of the segment.
+      if (reader.getColumn(condition.getColumns().getFirst()) instanceof FixedColumn column
+          && column.isCoded()
+          && condition.findCodes(column.getDictionary(), 0) instanceof IntegerSet codes) {
+        return BitmapFilter.buildBlock(reader, column, codes);
+      }
+      throw new KernelDeclinedException(
+          Counter.DECLINED_DATA_ERROR, "The matching codes of the condition cannot be listed");
+    }
+  }
 
   public BitmapFilter(Block block, Runs runs) {
     this.runs = runs;
@@ -23,7 +59,7 @@ public final class BitmapFilter implements RowFilter {
   }
 
   /** Finds all rows of {@code column} that have one of {@code codes}. */
-  static Block buildBlock(SegmentReader reader, FixedColumn column, IntegerSet codes) {
+  private static Block buildBlock(SegmentReader reader, FixedColumn column, IntegerSet codes) {
     Selection allRows = Selection.selectAll(reader.getRuns());
     long[] rows = allRows.createRowBitmap(reader);
     StoredValueScan.restrictRowsOnce(reader, column, codes, rows);

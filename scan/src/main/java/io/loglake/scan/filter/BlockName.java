@@ -23,7 +23,7 @@ public record BlockName(int hash, List<Object> parts) implements BlockKey.Index 
   private static final Interner<BlockName> NAMES = Interner.newWeakInterner();
 
   /** A name lives as long as its blocks, and takes heap from the budget of all indexes. */
-  private static final int MAX_PART_BYTES = 4096;
+  static final int MAX_PART_BYTES = 4096;
 
   public static BlockName of(Object... parts) {
     List<Object> list = mapList(Arrays.asList(parts), BlockName::shortenPart);

@@ -4,6 +4,7 @@ import io.loglake.cache.block.Block;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.dictionary.ValueDictionary;
+import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.TypeKind;
@@ -14,6 +15,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expressions;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,8 @@ public final class Condition {
   private @Nullable RowScan rowScan;
   private @Nullable Boolean isFrequent;
   private @Nullable KnownCodes knownCodes;
+  private BitmapFilter.@Nullable Type bitmapType;
+  private @Nullable ConditionDefinition definition;
 
   private record KnownCodes(ValueDictionary dictionary, int codeLimit, IntegerSet codes) {}
 
@@ -72,6 +76,14 @@ public final class Condition {
   /** Returns a name that is equal for equal predicates, or null if the result may vary. */
   public @Nullable BlockName getName() {
     return isDeterministic ? name : null;
+  }
+
+  /** Returns null if the result may vary. */
+  public @Nullable ConditionDefinition getDefinition() {
+    if (definition == null && isDeterministic) {
+      definition = new ConditionDefinition(name, columns, predicate);
+    }
+    return definition;
   }
 
   /** Returns the columns that {@link #getEvaluator} expects. */
@@ -148,7 +160,11 @@ public final class Condition {
     }
     Runs runs = reader.getRuns();
     // A cached bitmap is enough, even if the column itself has been evicted.
-    Block bitmap = reader.findBlock(name);
+    if (bitmapType == null) {
+      bitmapType = new BitmapFilter.Type(Objects.requireNonNull(getDefinition()));
+    }
+    IndexType type = bitmapType;
+    Block bitmap = reader.findBlock(type);
     if (bitmap != null) {
       return new BitmapFilter(bitmap, runs);
     }
@@ -174,11 +190,11 @@ public final class Condition {
     }
     // The values that WHERE clauses list are too many to keep a bitmap for each list.
     if (!(needsBitmap || (!(isInWhereClause && values != null) && isFrequent()))
-        || !reader.shouldBuildIndex(name)) {
+        || !reader.shouldBuildIndex(type)) {
       return null;
     }
-    return new BitmapFilter(
-        reader.getDerivedBlock(name, () -> BitmapFilter.buildBlock(reader, column, codes)), runs);
+    IndexBuilds.tryRun(() -> reader.getIndex(type));
+    return reader.findBlock(type) instanceof Block built ? new BitmapFilter(built, runs) : null;
   }
 
   /** Returns whether the column has few enough values for run indexes and cached bitmaps. */

@@ -1,14 +1,17 @@
 package io.loglake.scan.filter;
 
+import com.google.common.base.Preconditions;
 import io.loglake.cache.block.Block;
-import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.PackedArray;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.SegmentReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the entries of a {@link FixedColumn} that is not flat by row, without reading anything per
@@ -25,20 +28,41 @@ public final class EntryIndex {
    * A column that is loaded again may have another layout: it may gain or lose its codes, and its
    * base and width depend on the rows of other stripes in the same pages.
    */
-  private record IndexName(int fieldId, boolean isSparse, int entryCount, long base, int bits)
-      implements BlockKey.Index {}
+  private record Type(int fieldId, boolean isSparse, int entryCount, long base, int bits)
+      implements IndexType {
+    Type(int fieldId, FixedColumn column) {
+      this(
+          fieldId,
+          column.isSparse(),
+          column.getEntryCount(),
+          column.getBase(),
+          column.getEntries().bits());
+    }
+
+    @Override
+    public List<Integer> listInputs() {
+      return List.of(fieldId);
+    }
+
+    @Override
+    public @Nullable IndexType adaptTo(SegmentReader reader) {
+      return reader.getColumn(reader.getInput(fieldId)) instanceof FixedColumn column
+              && (column.isSparse() || column.getEntryCount() < reader.getRuns().getRowCount())
+          ? new Type(fieldId, column)
+          : null;
+    }
+
+    @Override
+    public Block buildBlock(SegmentReader reader) {
+      FixedColumn column = (FixedColumn) reader.getColumn(reader.getInput(fieldId));
+      Preconditions.checkState(
+          equals(new Type(fieldId, column)), "The column has another layout: type=%s", this);
+      return EntryIndex.buildBlock(reader.getRuns(), column);
+    }
+  }
 
   public EntryIndex(SegmentReader reader, int fieldId, FixedColumn column) {
-    this(
-        reader.getDerivedBlock(
-            new IndexName(
-                fieldId,
-                column.isSparse(),
-                column.getEntryCount(),
-                column.getBase(),
-                column.getEntries().bits()),
-            () -> buildBlock(reader.getRuns(), column)),
-        column);
+    this(reader.getIndex(new Type(fieldId, column)), column);
   }
 
   /** Reads a result of {@link #buildBlock}. */

@@ -10,17 +10,25 @@ import io.loglake.core.LogLakeException;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.QueryContext;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the builders of optional indexes share. */
 final class IndexBuilds {
   private IndexBuilds() {}
 
-  /** Runs {@code build} in the query's memory, and abandons it if that runs out. */
-  static void tryRun(QueryContext context, Consumer<MemoryAccount> build) {
-    try (MemoryAccount memory = MemoryAccount.createForKernel(context)) {
-      build.accept(memory);
+  /** Returns an account in the memory of the scan or the background task of {@code reader}. */
+  static MemoryAccount openMemory(SegmentReader reader) {
+    return MemoryAccount.createForKernel(FilterContext.getBuildContext(reader).query());
+  }
+
+  /**
+   * Runs {@code build}, and abandons it if it runs out of memory or the segment does not suit it.
+   */
+  static void tryRun(Runnable build) {
+    try {
+      build.run();
+    } catch (KernelDeclinedException _) {
+      // The scan continues without the index.
     } catch (LogLakeException failure) {
       if (failure.getErrorCode() != ErrorCode.OUT_OF_MEMORY) {
         throw failure;

@@ -1,7 +1,7 @@
 package io.loglake.scan.filter;
 
-import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.column.FixedColumn;
+import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
@@ -159,7 +159,7 @@ final class RowScan {
     if (mayNeedIndex
         && hasFewWords(rows)
         && condition.context.isFrequent().test(BlockName.of(ValueIndex.class, columns))) {
-      ValueIndex.tryBuildIndex(reader, columns.getFirst(), context);
+      ValueIndex.tryBuildIndex(reader, columns.getFirst());
     } else if (mayNeedIndex
         && getCost() == Cost.EQUALITY
         && Bitmaps.countNonzeroWords(rows) > Math.max(MIN_FREQUENT_WORD_COUNT, rows.length / 4)) {
@@ -214,12 +214,9 @@ final class RowScan {
     Column column = columns.getFirst();
     TokenIndex index = TokenIndex.findIndex(reader, column.fieldId());
     if (index == null
-        && shouldBuildTokenIndex(reader, new TokenIndex.SignaturesName(column.fieldId()), rows)) {
+        && shouldBuildTokenIndex(reader, TokenIndex.Type.ofSignatures(column.fieldId()), rows)) {
       TokenIndexBuilder.tryBuildIndex(
-          reader,
-          column,
-          TokenIndexBuilder.predictPositions(reader, column, search, context),
-          context);
+          reader, column, TokenIndexBuilder.predictPositions(reader, column, search, context));
       index = TokenIndex.findIndex(reader, column.fieldId());
     }
     if (index == null) {
@@ -232,16 +229,16 @@ final class RowScan {
             .allMatch(
                 position ->
                     shouldBuildTokenIndex(
-                        reader, new TokenIndex.TokensName(column.fieldId(), position), rows))) {
-      TokenIndexBuilder.tryBuildIndex(reader, column, missing, context);
+                        reader, new TokenIndex.Type(column.fieldId(), position), rows))) {
+      TokenIndexBuilder.tryBuildIndex(reader, column, missing);
     }
     return positions.stream().allMatch(index::hasDictionary) ? index : null;
   }
 
-  private boolean shouldBuildTokenIndex(SegmentReader reader, BlockKey name, long[] rows) {
+  private boolean shouldBuildTokenIndex(SegmentReader reader, IndexType type, long[] rows) {
     return Bitmaps.countNonzeroWords(rows) > rows.length / WORDS_PER_PAGE
         && condition.context.isFrequent().test(BlockName.of(TokenIndex.class, columns))
-        && reader.shouldBuildIndex(name);
+        && reader.shouldBuildIndex(type);
   }
 
   private void evaluateRows(SegmentReader reader, long[] rows) {

@@ -3,8 +3,10 @@ package io.loglake.scan.filter;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.SegmentReader;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -13,13 +15,26 @@ import java.util.function.IntUnaryOperator;
  * word's first row.
  */
 public final class RunBoundaries {
-  private static final BlockName NAME = BlockName.of(RunBoundaries.class);
 
   private final long lastRows;
   private final long firstRuns;
 
+  private enum Type implements IndexType {
+    INSTANCE;
+
+    @Override
+    public List<Integer> listInputs() {
+      return List.of();
+    }
+
+    @Override
+    public Block buildBlock(SegmentReader reader) {
+      return RunBoundaries.buildBlock(reader.getRuns());
+    }
+  }
+
   public RunBoundaries(SegmentReader reader) {
-    Block block = reader.getDerivedBlock(NAME, () -> buildBlock(reader.getRuns()));
+    Block block = reader.getIndex(Type.INSTANCE);
     lastRows = block.getSection(0);
     firstRuns = block.getSection(1);
   }

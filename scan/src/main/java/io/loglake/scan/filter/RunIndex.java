@@ -1,15 +1,17 @@
 package io.loglake.scan.filter;
 
 import io.loglake.cache.block.Block;
-import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.SegmentReader;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An inverted index of a coded column: for each code, the runs in which all rows have it and the
@@ -27,19 +29,45 @@ public final class RunIndex {
   private final long listStarts;
   private final long postings;
 
-  private record IndexName(int fieldId) implements BlockKey.Index {}
+  private record Type(int fieldId) implements IndexType {
+    @Override
+    public List<Integer> listInputs() {
+      return List.of(fieldId);
+    }
+
+    @Override
+    public boolean isOptional() {
+      return true;
+    }
+
+    @Override
+    public @Nullable IndexType adaptTo(SegmentReader reader) {
+      return reader.getColumn(reader.getInput(fieldId)) instanceof FixedColumn column
+              && column.isCoded()
+              && column.getDictionary().getCodeLimit() <= CODE_LIMIT
+              && Condition.hasLongRuns(reader.getRuns())
+          ? this
+          : null;
+    }
+
+    @Override
+    public Block buildBlock(SegmentReader reader) {
+      return RunIndex.buildBlock(
+          reader.getRuns(), (FixedColumn) reader.getColumn(reader.getInput(fieldId)));
+    }
+  }
 
   static boolean shouldBuildIndex(SegmentReader reader, int fieldId) {
-    return reader.shouldBuildIndex(new IndexName(fieldId));
+    return reader.shouldBuildIndex(new Type(fieldId));
   }
 
   static boolean isCached(SegmentReader reader, int fieldId) {
-    return reader.findBlock(new IndexName(fieldId)) != null;
+    return reader.findBlock(new Type(fieldId)) != null;
   }
 
-  public RunIndex(SegmentReader reader, int fieldId, FixedColumn column) {
-    Block block =
-        reader.getDerivedBlock(new IndexName(fieldId), () -> buildBlock(reader.getRuns(), column));
+  /** The column {@code fieldId} must have codes below {@link #CODE_LIMIT}. */
+  public RunIndex(SegmentReader reader, int fieldId) {
+    Block block = reader.getIndex(new Type(fieldId));
     codeCount = (int) block.getHeader(0);
     codes = block.getSection(0);
     listStarts = block.getSection(1);

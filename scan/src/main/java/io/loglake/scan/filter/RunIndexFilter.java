@@ -54,7 +54,7 @@ final class RunIndexFilter implements RowFilter {
       return null;
     }
     RunIndexFilter filter =
-        new RunIndexFilter(column, codes, new RunIndex(reader, fieldId, column), entries);
+        new RunIndexFilter(column, codes, new RunIndex(reader, fieldId), entries);
     Runs runs = reader.getRuns();
     filter.isFlat = column.getEntryCount() == runs.getRowCount();
     // In the long runs of a hot key, the postings of a frequent code understate its rows.

@@ -5,11 +5,13 @@ import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.PackedArray;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
+import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.TimeRange;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * {@link TimeClip}. Only the rows with the rank of a bound read the time column.
  */
 public final class TimeRanks {
-  private static final BlockName NAME = BlockName.of(TimeRanks.class);
+  private static final BlockName USAGE_NAME = BlockName.of(TimeRanks.class);
   public static final int RANK_COUNT = 1 << Byte.SIZE;
   private static final int SAMPLES_PER_RANK = 8;
   private static final int CELL_BITS = 13;
@@ -33,6 +35,25 @@ public final class TimeRanks {
   private final SegmentReader reader;
   private final long[] quantiles = new long[RANK_COUNT - 1];
   private final PackedArray ranks;
+
+  private enum Type implements IndexType {
+    INSTANCE;
+
+    @Override
+    public List<Integer> listInputs() {
+      return List.of();
+    }
+
+    @Override
+    public boolean isOptional() {
+      return true;
+    }
+
+    @Override
+    public Block buildBlock(SegmentReader reader) {
+      return TimeRanks.buildBlock(reader.getRuns(), reader.getTimes());
+    }
+  }
 
   private TimeRanks(SegmentReader reader, Block block) {
     this.reader = reader;
@@ -67,18 +88,20 @@ public final class TimeRanks {
                     runs.getRowCount() / MAX_ROWS_PER_CLIPPED_RUN,
                     runs.getRowCount() / MIN_ROWS_PER_CLIPPED_RUN));
     return runCount > minRunCount
-            && ((needsRowBitmap && (!Condition.hasLongRuns(runs) || reader.findBlock(NAME) != null))
+            && ((needsRowBitmap
+                    && (!Condition.hasLongRuns(runs) || reader.findBlock(Type.INSTANCE) != null))
                 || Bitmaps.countBits(TimeClip.findClippedRuns(runs, range, anyRuns.clone()))
                     > minRunCount)
-            && context.isFrequent().test(NAME)
-            && reader.shouldBuildIndex(NAME)
-        ? new TimeRanks(
-            reader, reader.getDerivedBlock(NAME, () -> buildBlock(runs, reader.getTimes())))
+            && context.isFrequent().test(USAGE_NAME)
+            && reader.shouldBuildIndex(Type.INSTANCE)
+        ? new TimeRanks(reader, reader.getIndex(Type.INSTANCE))
         : null;
   }
 
   public static @Nullable TimeRanks findCached(SegmentReader reader) {
-    return reader.findBlock(NAME) instanceof Block block ? new TimeRanks(reader, block) : null;
+    return reader.findBlock(Type.INSTANCE) instanceof Block block
+        ? new TimeRanks(reader, block)
+        : null;
   }
 
   /**

@@ -2,9 +2,9 @@ package io.loglake.scan.filter;
 
 import com.google.common.base.Ascii;
 import io.loglake.cache.block.Block;
-import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.PackedArray;
+import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,10 +51,50 @@ public final class TokenIndex {
   private final int positionCount;
   private final long signatures;
 
-  /** The block that every token index has. */
-  public record SignaturesName(int fieldId) implements BlockKey.Index {}
+  /** The tokens at one {@code position}, or the signatures of all positions. */
+  public record Type(int fieldId, int position) implements IndexType {
+    private static final int SIGNATURES = -1;
 
-  record TokensName(int fieldId, int position) implements BlockKey.Index {}
+    /** Returns the type of the block that every token index has. */
+    public static Type ofSignatures(int fieldId) {
+      return new Type(fieldId, SIGNATURES);
+    }
+
+    @Override
+    public List<Integer> listInputs() {
+      return List.of(fieldId);
+    }
+
+    @Override
+    public boolean isOptional() {
+      return true;
+    }
+
+    @Override
+    public Block buildBlock(SegmentReader reader) {
+      return TokenIndexBuilder.buildIndex(
+          reader, reader.getInput(fieldId), listPositions(List.of(this)), this);
+    }
+
+    @Override
+    public void buildTogether(SegmentReader reader, List<IndexType> types) {
+      types.stream()
+          .map(Type.class::cast)
+          .collect(Collectors.groupingBy(Type::fieldId))
+          .forEach(
+              (input, parts) ->
+                  TokenIndexBuilder.tryBuildIndex(
+                      reader, reader.getInput(input), listPositions(parts)));
+    }
+
+    private static BitSet listPositions(List<Type> types) {
+      BitSet positions = new BitSet();
+      types.stream()
+          .filter(type -> type.position != SIGNATURES)
+          .forEach(type -> positions.set(type.position));
+      return positions;
+    }
+  }
 
   TokenIndex(SegmentReader reader, int fieldId, Block signatureBlock) {
     this.reader = reader;
@@ -63,7 +104,7 @@ public final class TokenIndex {
   }
 
   static @Nullable TokenIndex findIndex(SegmentReader reader, int fieldId) {
-    Block block = reader.findBlock(new SignaturesName(fieldId));
+    Block block = reader.findBlock(Type.ofSignatures(fieldId));
     return block == null ? null : new TokenIndex(reader, fieldId, block);
   }
 
@@ -102,7 +143,7 @@ public final class TokenIndex {
   }
 
   private @Nullable Block findTokens(int position) {
-    return reader.findBlock(new TokensName(fieldId, position));
+    return reader.findBlock(new Type(fieldId, position));
   }
 
   /** Keeps the {@code rows} that have a token at {@code position}, or those that have none. */

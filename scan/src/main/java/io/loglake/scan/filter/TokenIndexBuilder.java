@@ -75,24 +75,27 @@ final class TokenIndexBuilder {
   }
 
   /** Caches the signatures and the blocks of {@code positions}, if the query has the memory. */
-  static void tryBuildIndex(
-      SegmentReader reader, Column column, BitSet positions, QueryContext context) {
+  static void tryBuildIndex(SegmentReader reader, Column column, BitSet positions) {
     // The pass counts as the build of one missing block, so concurrent scans wait for it and
     // eviction knows its cost.
     BlockKey name =
         positions.stream()
-            .<BlockKey>mapToObj(position -> new TokenIndex.TokensName(column.fieldId(), position))
+            .<BlockKey>mapToObj(position -> new TokenIndex.Type(column.fieldId(), position))
             .filter(tokens -> reader.findBlock(tokens) == null)
             .reduce((_, last) -> last)
-            .orElse(new TokenIndex.SignaturesName(column.fieldId()));
+            .orElse(TokenIndex.Type.ofSignatures(column.fieldId()));
     IndexBuilds.tryRun(
-        context,
-        memory ->
-            reader.getDerivedBlock(
-                name, () -> buildIndex(reader, column, positions, name, memory)));
+        () -> reader.getDerivedBlock(name, () -> buildIndex(reader, column, positions, name)));
   }
 
   /** Returns the block {@code resultName}, and caches the others. */
+  static Block buildIndex(
+      SegmentReader reader, Column column, BitSet positions, BlockKey resultName) {
+    try (MemoryAccount memory = IndexBuilds.openMemory(reader)) {
+      return buildIndex(reader, column, positions, resultName, memory);
+    }
+  }
+
   private static Block buildIndex(
       SegmentReader reader,
       Column column,
@@ -109,10 +112,9 @@ final class TokenIndexBuilder {
       builder.addValues(values.readValues(ranges));
     }
     Map<BlockKey, Supplier<Block>> blocks = new HashMap<>();
-    blocks.put(new TokenIndex.SignaturesName(column.fieldId()), builder::buildSignatures);
+    blocks.put(TokenIndex.Type.ofSignatures(column.fieldId()), builder::buildSignatures);
     for (PositionBuilder position : builder.positions) {
-      blocks.put(
-          new TokenIndex.TokensName(column.fieldId(), position.position), position::buildBlock);
+      blocks.put(new TokenIndex.Type(column.fieldId(), position.position), position::buildBlock);
     }
     Supplier<Block> result = Objects.requireNonNull(blocks.remove(resultName));
     blocks.forEach(reader::getDerivedBlock);

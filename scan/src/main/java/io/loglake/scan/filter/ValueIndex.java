@@ -1,20 +1,20 @@
 package io.loglake.scan.filter;
 
 import io.loglake.cache.block.Block;
-import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.PackedArray;
 import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.vector.ColumnVector;
 import io.loglake.engine.hash.Hashes;
 import io.loglake.engine.memory.MemoryAccount;
-import io.loglake.engine.memory.QueryContext;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,29 @@ final class ValueIndex {
   private final long listStarts;
   private final PackedArray entries;
 
-  private record IndexName(int fieldId) implements BlockKey.Index {}
+  private record Type(int fieldId) implements IndexType {
+    @Override
+    public List<Integer> listInputs() {
+      return List.of(fieldId);
+    }
+
+    @Override
+    public boolean isOptional() {
+      return true;
+    }
+
+    @Override
+    public @Nullable IndexType adaptTo(SegmentReader reader) {
+      return computeEntryBits(reader.getRuns()) <= Integer.SIZE ? this : null;
+    }
+
+    @Override
+    public Block buildBlock(SegmentReader reader) {
+      try (MemoryAccount memory = IndexBuilds.openMemory(reader)) {
+        return ValueIndex.buildBlock(reader, reader.getInput(fieldId), memory);
+      }
+    }
+  }
 
   private ValueIndex(Block block) {
     listBits = (int) block.getHeader(0);
@@ -45,17 +67,15 @@ final class ValueIndex {
   }
 
   static @Nullable ValueIndex findIndex(SegmentReader reader, Column column) {
-    Block block = reader.findBlock(new IndexName(column.fieldId()));
+    Block block = reader.findBlock(new Type(column.fieldId()));
     return block == null ? null : new ValueIndex(block);
   }
 
   /** Adds the index to the cache, unless it would not stay there or the query lacks the memory. */
-  static void tryBuildIndex(SegmentReader reader, Column column, QueryContext context) {
-    IndexName name = new IndexName(column.fieldId());
-    if (computeEntryBits(reader.getRuns()) <= Integer.SIZE && reader.shouldBuildIndex(name)) {
-      IndexBuilds.tryRun(
-          context,
-          memory -> reader.getDerivedBlock(name, () -> buildBlock(reader, column, memory)));
+  static void tryBuildIndex(SegmentReader reader, Column column) {
+    if (new Type(column.fieldId()).adaptTo(reader) instanceof IndexType type
+        && reader.shouldBuildIndex(type)) {
+      IndexBuilds.tryRun(() -> reader.getIndex(type));
     }
   }
 

@@ -6,20 +6,34 @@ import io.loglake.cache.column.CachedColumn;
 import io.loglake.cache.column.RowRanges;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.dictionary.KeyOrder;
+import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.vector.ColumnVector;
-import io.loglake.scan.filter.BlockName;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 
 /** Divides the buckets of a shard into equal parts. A part is a range of runs in each segment. */
 public final class BucketParts {
   public static final int COUNT = 512;
-  private static final BlockName NAME = BlockName.of(BucketParts.class);
 
   private final SegmentReader reader;
   private long firstRuns;
+
+  private enum Type implements IndexType {
+    INSTANCE;
+
+    @Override
+    public List<Integer> listInputs() {
+      return List.of();
+    }
+
+    @Override
+    public Block buildBlock(SegmentReader reader) {
+      return BucketParts.buildBlock(reader, reader.getShard().buckets());
+    }
+  }
 
   public BucketParts(SegmentReader reader) {
     this.reader = reader;
@@ -31,7 +45,7 @@ public final class BucketParts {
       return reader.getRuns().getRunCount();
     }
     if (firstRuns == 0) {
-      firstRuns = reader.getDerivedBlock(NAME, () -> buildBlock(reader, buckets)).getSection(0);
+      firstRuns = reader.getIndex(Type.INSTANCE).getSection(0);
     }
     return NativeMemory.getInt(firstRuns, part);
   }

@@ -3,8 +3,9 @@ package io.loglake.scan.funnel;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.IndexType;
+import io.loglake.cache.segment.SegmentReader;
 import io.loglake.scan.filter.Bitmaps;
-import io.loglake.scan.filter.BlockName;
 import io.loglake.scan.filter.Selection;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * are computed on bitmaps, 64 runs at a time, without reading a row.
  */
 final class RunBounds {
-  private static final BlockName TIED_RUNS = BlockName.of(RunBounds.class);
   private static final byte[] STEP_BITS = {1, 2, 4, 8, 16, 32, 64, Byte.MIN_VALUE};
 
   /** By bit of {@link RunList#steps}, the runs that may have its steps. */
@@ -32,6 +32,20 @@ final class RunBounds {
 
   /** The address of the bitmap of the runs with equal times. */
   private final long tiedRuns;
+
+  private enum TiedRuns implements IndexType {
+    INSTANCE;
+
+    @Override
+    public List<Integer> listInputs() {
+      return List.of();
+    }
+
+    @Override
+    public Block buildBlock(SegmentReader reader) {
+      return findTiedRuns(reader.getRuns());
+    }
+  }
 
   /** {@code ranks} has an element for each of some leading steps. */
   RunBounds(FunnelSegment segment, @Nullable SpanIndex index, List<StepRanks> ranks) {
@@ -66,8 +80,7 @@ final class RunBounds {
     if (steps.length > Byte.SIZE) {
       stepRuns[Byte.SIZE - 1] = uniteRuns(runsByStep, Byte.SIZE - 1);
     }
-    tiedRuns =
-        segment.reader.getDerivedBlock(TIED_RUNS, () -> findTiedRuns(segment.runs)).getSection(0);
+    tiedRuns = segment.reader.getIndex(TiedRuns.INSTANCE).getSection(0);
     ones = new byte[steps.length + 1];
     Arrays.fill(ones, (byte) 1);
   }

@@ -13,7 +13,6 @@ import io.loglake.scan.filter.RunIndex;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -101,11 +100,7 @@ final class CodeDimension extends GroupDimension {
   /** Returns the ids of all values of the bound segment, or none if only its rows can tell. */
   int[] listIds(SegmentReader reader) {
     return readsCodes && dictionary.isSmall()
-        ? new RunIndex(
-                reader,
-                expression.getColumns().getFirst().fieldId(),
-                Objects.requireNonNull(expression.getFirstInput().getFixedColumn()))
-            .listCodes()
+        ? new RunIndex(reader, expression.getColumns().getFirst().fieldId()).listCodes()
         : new int[0];
   }
 

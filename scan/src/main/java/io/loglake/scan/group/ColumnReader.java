@@ -17,7 +17,7 @@ import io.loglake.engine.memory.Batches;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.scan.filter.Condition;
 import io.loglake.scan.filter.EntryIndex;
-import io.loglake.scan.task.KernelDeclinedException;
+import io.loglake.scan.filter.KernelDeclinedException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;

@@ -8,7 +8,7 @@ import io.loglake.engine.hash.GroupTable;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.value.ValueOrder;
-import io.loglake.scan.task.KernelDeclinedException;
+import io.loglake.scan.filter.KernelDeclinedException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

@@ -17,7 +17,7 @@ import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.PlanSource;
 import io.loglake.engine.value.BatchCodec;
 import io.loglake.scan.filter.BlockName;
-import io.loglake.scan.task.KernelDeclinedException;
+import io.loglake.scan.filter.KernelDeclinedException;
 import io.loglake.scan.task.ResultMemory;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;

@@ -158,7 +158,7 @@ public final class PathSelector {
             scope.shards(),
             scan.listReadColumns(),
             scan.times,
-            column -> codecs.qualifyKey(new TokenIndex.SignaturesName(column.fieldId())));
+            column -> codecs.qualifyKey(TokenIndex.Type.ofSignatures(column.fieldId())));
     if (demand.isInMemory()) {
       return false;
     }

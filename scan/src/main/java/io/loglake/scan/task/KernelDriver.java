@@ -4,6 +4,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.engine.function.PlannerChecks;
 import io.loglake.engine.memory.QueryContext.Counter;
+import io.loglake.scan.filter.KernelDeclinedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

@@ -17,7 +17,7 @@ public final class ScanResources {
   public final boolean usesKernels;
   public final UsageTracker usage;
   public final DictionaryMatches dictionaryMatches = new DictionaryMatches();
-  public final RecentNames funnelPrefixes = new RecentNames();
+  public final RecentIndexTypes funnelPrefixes = new RecentIndexTypes();
 
   private final int coreCount;
   private final Map<Class<?>, BlockingQueue<Object>> poolByType = new ConcurrentHashMap<>();

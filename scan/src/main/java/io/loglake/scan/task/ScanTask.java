@@ -3,11 +3,11 @@ package io.loglake.scan.task;
 import static io.loglake.core.ShortLists.mapList;
 
 import io.loglake.cache.segment.DictionaryLease;
-import io.loglake.cache.segment.ReadContext;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.cache.shard.TableCache;
 import io.loglake.core.CpuAccount;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
@@ -32,7 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that one pipeline reads from some shards of a snapshot. Not thread-safe. */
-public final class ScanTask implements ReadContext {
+public final class ScanTask implements FilterContext.Provider {
   public final ScanResources resources;
   public final TableCache table;
   public final TableSchema schema;
@@ -178,6 +178,16 @@ public final class ScanTask implements ReadContext {
   @Override
   public DictionaryLease getDictionaries() {
     return dictionaries;
+  }
+
+  @Override
+  public FilterContext getFilterContext() {
+    return filterContext;
+  }
+
+  @Override
+  public List<Column> getScanColumns() {
+    return pipeline.scan().columns();
   }
 
   @Override

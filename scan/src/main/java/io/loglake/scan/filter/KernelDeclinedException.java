@@ -1,4 +1,4 @@
-package io.loglake.scan.task;
+package io.loglake.scan.filter;
 
 import io.loglake.engine.memory.QueryContext.Counter;
 

@@ -2,15 +2,15 @@ package io.loglake.scan.task;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.loglake.scan.filter.BlockName;
+import io.loglake.cache.segment.IndexType;
 import java.time.Duration;
 import java.util.List;
 
-/** The most used names of one kind of index, of all tables. Thread-safe. */
-public final class RecentNames {
+/** The most used types of one kind of index, of all tables. Thread-safe. */
+public final class RecentIndexTypes {
   private static final int MAX_COUNT = 512;
 
-  /** The values are soft, because a name may hold a long list of literals. */
+  /** The values are soft, because a type may hold a long list of literals. */
   private final Cache<Integer, Entry> entryByHash =
       Caffeine.newBuilder()
           .maximumSize(MAX_COUNT)
@@ -19,10 +19,10 @@ public final class RecentNames {
           .executor(Runnable::run)
           .build();
 
-  private record Entry(long tableId, BlockName name) {}
+  private record Entry(long tableId, IndexType type) {}
 
-  public void addName(long tableId, BlockName name) {
-    Entry entry = new Entry(tableId, name);
+  public void addType(long tableId, IndexType type) {
+    Entry entry = new Entry(tableId, type);
     var _ = entryByHash.get(entry.hashCode(), _ -> entry);
   }
 
@@ -30,10 +30,10 @@ public final class RecentNames {
     return entryByHash.estimatedSize();
   }
 
-  public List<BlockName> listNames(long tableId) {
+  public List<IndexType> listTypes(long tableId) {
     return entryByHash.asMap().values().stream()
         .filter(entry -> entry.tableId == tableId)
-        .map(Entry::name)
+        .map(Entry::type)
         .toList();
   }
 }
