@@ -50,7 +50,7 @@ import java.util.stream.Stream;
 final class TestTable implements AutoCloseable {
   static final long TABLE_ID = 7;
 
-  final TableSchema schema;
+  volatile TableSchema schema;
   final CountingStore store = new CountingStore();
   MeterRegistry meters;
   NodeContext node;
@@ -201,6 +201,11 @@ final class TestTable implements AutoCloseable {
     service.applyChange(new TableChange(TABLE_ID, latest.version, operation, added, removed));
   }
 
+  void alterSchema(TableSchema newSchema) {
+    schema = newSchema;
+    commitChange(Operation.ALTER, List.of(), List.of());
+  }
+
   /** Returns all columns of the rows of {@code shard}, without the cache. */
   List<Batch> readRows(List<DataFile> files, Shard shard) {
     List<Batch> batches = new ArrayList<>();
@@ -262,7 +267,7 @@ final class TestTable implements AutoCloseable {
             new SimpleQueryContext()));
   }
 
-  private static List<List<Object>> collectRows(PlanNode plan, BatchStream stream) {
+  static List<List<Object>> collectRows(PlanNode plan, BatchStream stream) {
     List<List<Object>> rows = new ArrayList<>();
     stream.readAll().forEach(batch -> rows.addAll(Vectors.toRows(plan.getOutputTypes(), batch)));
     return rows;

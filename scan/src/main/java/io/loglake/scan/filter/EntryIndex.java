@@ -62,7 +62,10 @@ public final class EntryIndex {
   }
 
   public EntryIndex(SegmentReader reader, int fieldId, FixedColumn column) {
-    this(reader.getIndex(new Type(fieldId, column)), column);
+    this(
+        reader.getDerivedBlock(
+            new Type(fieldId, column), () -> buildBlock(reader.getRuns(), column)),
+        column);
   }
 
   /** Reads a result of {@link #buildBlock}. */

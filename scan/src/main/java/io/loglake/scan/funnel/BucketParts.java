@@ -40,7 +40,7 @@ public final class BucketParts {
   }
 
   /** Returns the first run of {@code part}, or the run count for {@link #COUNT}. */
-  public int findFirstRun(BucketRange buckets, int part) {
+  public int findFirstRun(int part) {
     if (part == COUNT) {
       return reader.getRuns().getRunCount();
     }
@@ -55,11 +55,11 @@ public final class BucketParts {
     return buckets.start() + part * buckets.getBucketCount() / COUNT;
   }
 
-  int countLargestPartRows(BucketRange buckets) {
+  int countLargestPartRows() {
     Runs runs = reader.getRuns();
     int largestCount = 0;
     for (int part = 1, start = 0; part <= COUNT; part++) {
-      int end = runs.getStart(findFirstRun(buckets, part));
+      int end = runs.getStart(findFirstRun(part));
       largestCount = Math.max(largestCount, end - start);
       start = end;
     }

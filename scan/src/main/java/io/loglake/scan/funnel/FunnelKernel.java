@@ -7,7 +7,6 @@ import io.loglake.cache.column.Runs;
 import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
-import io.loglake.core.table.Shard;
 import io.loglake.core.vector.Batch;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.QueryContext.Counter;
@@ -110,7 +109,7 @@ final class FunnelKernel implements Kernel<List<Batch>> {
     ScanFilter filter = split.getFilter();
     if (split.getSegments().isEmpty()
         || !isRowPathCheaper(split.getSegments(), ordinals)
-        || !fitsRowPath(split.getShard(), split.getSegments())) {
+        || !fitsRowPath(split.getSegments())) {
       return new RunFunnel(
           task, query, filter, ordinals, split.getSegments(), buffers.scan, indexes);
     }
@@ -167,11 +166,10 @@ final class FunnelKernel implements Kernel<List<Batch>> {
   /**
    * Returns whether the largest part, which may be one hot key, has enough memory on the row path.
    */
-  private boolean fitsRowPath(Shard shard, List<SegmentReader> segments) {
+  private boolean fitsRowPath(List<SegmentReader> segments) {
     long maxRowCount = task.context.getOperatorMemoryShare() / ROW_PATH_BYTES_PER_ROW;
     return countRows(segments) <= maxRowCount
-        || sumLongs(
-                segments, segment -> new BucketParts(segment).countLargestPartRows(shard.buckets()))
+        || sumLongs(segments, segment -> new BucketParts(segment).countLargestPartRows())
             <= maxRowCount;
   }
 
@@ -201,7 +199,7 @@ final class FunnelKernel implements Kernel<List<Batch>> {
         counts.setProgress(
             (splitIndex + (double) part / BucketParts.COUNT) / task.shards.size(), taskRowCount);
       }
-      UnitResults units = funnel.computePart(split.getShard().buckets(), part);
+      UnitResults units = funnel.computePart(part);
       sizes.totalSize += funnel.getPartSize();
       sizes.selectedCount += width * selectedPerPart;
       try (MemoryAccount partMemory = MemoryAccount.createForKernel(task.context)) {

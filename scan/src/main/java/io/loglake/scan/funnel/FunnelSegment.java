@@ -4,7 +4,6 @@ import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.cache.segment.SegmentReader;
-import io.loglake.core.table.BucketRange;
 import io.loglake.engine.memory.QueryContext;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.ScanFilter;
@@ -134,9 +133,9 @@ final class FunnelSegment {
   }
 
   /** Moves to the runs between the current part and {@code endPart} of {@link BucketParts}. */
-  void advancePart(BucketRange buckets, int endPart) {
+  void advancePart(int endPart) {
     firstRun = endRun;
-    endRun = parts.findFirstRun(buckets, endPart);
+    endRun = parts.findFirstRun(endPart);
   }
 
   /** Returns the bits of {@code bitmap[word]} whose runs are in the current part. */

@@ -2,7 +2,6 @@ package io.loglake.scan.funnel;
 
 import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.cache.segment.SegmentReader;
-import io.loglake.core.table.BucketRange;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.scan.aggregate.RangeCursor;
 import io.loglake.scan.filter.Bitmaps;
@@ -99,9 +98,9 @@ final class RowFunnel implements ShardFunnel {
   }
 
   @Override
-  public UnitResults computePart(BucketRange buckets, int endPart) {
+  public UnitResults computePart(int endPart) {
     for (RowSegment segment : segments) {
-      segment.advancePart(buckets, endPart);
+      segment.advancePart(endPart);
     }
     return levels.computeLevels(segments);
   }

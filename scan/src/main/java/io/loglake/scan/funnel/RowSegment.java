@@ -3,7 +3,6 @@ package io.loglake.scan.funnel;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.cache.segment.SegmentReader;
-import io.loglake.core.table.BucketRange;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.CohortFilter;
@@ -155,13 +154,13 @@ final class RowSegment {
   }
 
   /** Moves to the rows between the current part and {@code endPart} of {@link BucketParts}. */
-  void advancePart(BucketRange buckets, int endPart) {
+  void advancePart(int endPart) {
     if (!hasParts) {
       hasParts = true;
       findMixedRuns();
     }
     firstRow = endRow;
-    endRow = reader.getRuns().getStart(parts.findFirstRun(buckets, endPart));
+    endRow = reader.getRuns().getStart(parts.findFirstRun(endPart));
   }
 
   /** Makes the query's groupings read this segment. */

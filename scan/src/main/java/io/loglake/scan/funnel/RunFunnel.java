@@ -5,7 +5,6 @@ import static io.loglake.core.ShortLists.sumLongs;
 
 import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.cache.segment.SegmentReader;
-import io.loglake.core.table.BucketRange;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.ScanFilter;
 import io.loglake.scan.task.ScanTask;
@@ -55,9 +54,9 @@ final class RunFunnel implements ShardFunnel {
   }
 
   @Override
-  public UnitResults computePart(BucketRange buckets, int endPart) {
+  public UnitResults computePart(int endPart) {
     for (FunnelSegment segment : segments) {
-      segment.advancePart(buckets, endPart);
+      segment.advancePart(endPart);
     }
     scan.computeLevels(segments, bounds, ordinals.getLimit());
     return scan.units.getResults();

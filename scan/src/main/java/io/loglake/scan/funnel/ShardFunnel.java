@@ -1,7 +1,5 @@
 package io.loglake.scan.funnel;
 
-import io.loglake.core.table.BucketRange;
-
 /** A funnel bound to the segments of one shard, which it computes part by part. */
 sealed interface ShardFunnel permits RowFunnel, RunFunnel {
   /**
@@ -10,7 +8,7 @@ sealed interface ShardFunnel permits RowFunnel, RunFunnel {
   long getSelectedCount();
 
   /** Returns the units between the previous part and {@code endPart} of {@link BucketParts}. */
-  UnitResults computePart(BucketRange buckets, int endPart);
+  UnitResults computePart(int endPart);
 
   /** Returns a measure of the memory that the last part took. */
   int getPartSize();

@@ -125,8 +125,7 @@ final class CachedSlices implements SliceCursor {
       partCount /= 2;
     }
     endPart += partCount;
-    segmentsByScan.forEach(
-        segments -> segments.forEach(segment -> segment.advanceSlice(buckets, endPart)));
+    segmentsByScan.forEach(segments -> segments.forEach(segment -> segment.advanceSlice(endPart)));
     firstNumber = ++lastNumber;
     numberByOrdinal[KeyOrdinals.NULL_ORDINAL] = firstNumber + NULL_KEY_ID;
     return BucketParts.getFirstBucket(buckets, endPart);
@@ -140,7 +139,7 @@ final class CachedSlices implements SliceCursor {
     for (int scanIndex = 0; scanIndex < sliceRowCounts.length; scanIndex++) {
       long rowCount = 0;
       for (SegmentRows segment : segmentsByScan.get(scanIndex)) {
-        rowCount += segment.countNextRows(buckets, part);
+        rowCount += segment.countNextRows(part);
       }
       sliceRowCounts[scanIndex] = rowCount;
       totalCount += rowCount;

@@ -3,7 +3,6 @@ package io.loglake.scan.ordered;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.cache.segment.SegmentReader;
-import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.engine.memory.Batches;
 import io.loglake.scan.filter.Bitmaps;
@@ -40,16 +39,16 @@ final class SegmentRows {
   }
 
   /** Returns the number of selected rows from the end of the slice to {@code endPart}. */
-  int countNextRows(BucketRange buckets, int endPart) {
-    int row = runs.getStart(parts.findFirstRun(buckets, endPart));
+  int countNextRows(int endPart) {
+    int row = runs.getStart(parts.findFirstRun(endPart));
     return Bitmaps.countBits(bitmap, endRow >>> 6, row >>> 6)
         + Bitmaps.countBitsBelow(bitmap[row >>> 6], row)
         - Bitmaps.countBitsBelow(bitmap[endRow >>> 6], endRow);
   }
 
-  void advanceSlice(BucketRange buckets, int endPart) {
+  void advanceSlice(int endPart) {
     firstRow = endRow;
-    endRow = runs.getStart(parts.findFirstRun(buckets, endPart));
+    endRow = runs.getStart(parts.findFirstRun(endPart));
   }
 
   /**

@@ -1,0 +1,256 @@
+package io.loglake.scan;
+
+import static io.loglake.core.ShortLists.anyMatch;
+import static io.loglake.core.ShortLists.mapList;
+
+import com.google.common.base.Ascii;
+import io.loglake.core.table.Buckets;
+import io.loglake.core.table.Column;
+import io.loglake.core.table.DataFile;
+import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableChange.Operation;
+import io.loglake.core.table.TableSchema;
+import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Vectors;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A {@link TestTable} of seeded events, and the same rows as plain maps from which tests compute
+ * answers.
+ */
+final class ModelTable implements AutoCloseable {
+  static final List<String> KINDS =
+      List.of("view", "view", "view", "view", "view", "click", "click", "cart", "buy");
+
+  private static final long START_MILLIS = 1_799_990_000_000L;
+
+  /** The columns, whose names, types and field ids change. */
+  enum Field {
+    USER_ID(DataType.BIGINT),
+    EVENT_TIME(DataType.TIMESTAMP),
+    SESSION(DataType.BIGINT),
+    DEVICE(DataType.VARCHAR),
+    CAMPAIGN(DataType.INTEGER),
+    KIND(DataType.VARCHAR),
+    PAGE(DataType.VARCHAR),
+    AMOUNT(DataType.INTEGER),
+    ORDER_ID(DataType.BIGINT),
+    URL(DataType.VARCHAR);
+
+    final DataType initialType;
+
+    Field(DataType initialType) {
+      this.initialType = initialType;
+    }
+  }
+
+  final TestTable table;
+  private final Random random;
+  private final Map<Field, Column> columnByField = new EnumMap<>(Field.class);
+  private final Map<DataFile, List<Map<Field, Object>>> rowsByFile = new LinkedHashMap<>();
+
+  /** No two rows have one time, so no answer depends on the order of ties. */
+  private final Set<Long> usedTimes = new HashSet<>();
+
+  private final long[][] sessions = new long[30][];
+  private int nextFieldId = Column.FIRST_USER_FIELD_ID;
+  private long nextOffset;
+  private long nowMillis = START_MILLIS;
+
+  ModelTable(Random random, Path directory, Map<String, String> settings) {
+    this.random = random;
+    for (Field field : Field.values()) {
+      addColumn(field);
+    }
+    table = new TestTable(createSchema(), directory, settings);
+  }
+
+  Column getColumn(Field field) {
+    return columnByField.get(field);
+  }
+
+  List<Map<Field, Object>> listRows(List<Shard> shards) {
+    return rowsByFile.values().stream()
+        .flatMap(List::stream)
+        .filter(row -> anyMatch(shards, shard -> contains(shard, row)))
+        .toList();
+  }
+
+  private static boolean contains(Shard shard, Map<Field, Object> row) {
+    int bucket =
+        row.get(Field.USER_ID) instanceof Long user
+            ? Buckets.computeBucket(user)
+            : Buckets.NULL_KEY_BUCKET;
+    return shard.buckets().contains(bucket) && shard.containsTime((Long) row.get(Field.EVENT_TIME));
+  }
+
+  long drawTime() {
+    return random.nextLong(START_MILLIS, nowMillis + 1);
+  }
+
+  /** Appends a file, of whose rows {@code latePercent} have any earlier time. */
+  void appendRows(int rowCount, int latePercent) {
+    List<Map<Field, Object>> rows =
+        Stream.generate(() -> createRow(latePercent)).limit(rowCount).toList();
+    commitRows(Operation.APPEND, 0, rows, List.of());
+  }
+
+  /** Rewrites about half of the files without the rows of one campaign and of some users. */
+  void deleteRows() {
+    Long campaign = random.nextLong(8);
+    int userRemainder = random.nextInt(10);
+    for (DataFile file : drawFiles()) {
+      List<Map<Field, Object>> keptRows =
+          rowsByFile.get(file).stream()
+              .filter(
+                  row ->
+                      !campaign.equals(row.get(Field.CAMPAIGN))
+                          && !(row.get(Field.USER_ID) instanceof Long user
+                              && user % 10 == userRemainder))
+              .toList();
+      commitRows(Operation.DELETE, file.level(), keptRows, List.of(file));
+    }
+  }
+
+  /** Merges about half of the files. */
+  void compactFiles() {
+    List<DataFile> inputs = drawFiles();
+    commitRows(
+        Operation.COMPACT,
+        Math.min(3, 1 + inputs.stream().mapToInt(DataFile::level).max().orElseThrow()),
+        inputs.stream().flatMap(file -> rowsByFile.get(file).stream()).toList(),
+        inputs);
+  }
+
+  /** Exchanges the names of two columns, so that anything cached by name would be wrong. */
+  void swapNames(Field first, Field second) {
+    Column firstColumn = getColumn(first);
+    Column secondColumn = getColumn(second);
+    columnByField.put(
+        first, new Column(firstColumn.fieldId(), secondColumn.name(), firstColumn.type(), true));
+    columnByField.put(
+        second, new Column(secondColumn.fieldId(), firstColumn.name(), secondColumn.type(), true));
+    table.alterSchema(createSchema());
+  }
+
+  void widenColumn(Field field) {
+    Column old = getColumn(field);
+    columnByField.put(
+        field,
+        new Column(
+            old.fieldId(),
+            old.name(),
+            DataType.BIGINT,
+            true,
+            false,
+            null,
+            List.of(),
+            null,
+            false,
+            true));
+    table.alterSchema(createSchema());
+  }
+
+  /** Drops a column and adds one of the same name, which is NULL in all existing rows. */
+  void replaceColumn(Field field) {
+    addColumn(field);
+    rowsByFile.values().forEach(rows -> rows.forEach(row -> row.remove(field)));
+    table.alterSchema(createSchema());
+  }
+
+  private void addColumn(Field field) {
+    Column old = columnByField.get(field);
+    columnByField.put(
+        field,
+        new Column(
+            nextFieldId,
+            old == null ? Ascii.toLowerCase(field.name()) : old.name(),
+            field.initialType,
+            true));
+    nextFieldId += Column.FIELD_ID_STEP;
+  }
+
+  private TableSchema createSchema() {
+    return TestTable.createSchema(List.copyOf(columnByField.values()), List.of());
+  }
+
+  private List<DataFile> drawFiles() {
+    List<DataFile> files = new ArrayList<>(rowsByFile.keySet());
+    Collections.shuffle(files, random);
+    return files.subList(0, Math.ceilDiv(files.size(), 2));
+  }
+
+  private void commitRows(
+      Operation operation, int level, List<Map<Field, Object>> rows, List<DataFile> removedFiles) {
+    List<List<Object>> values = new ArrayList<>();
+    for (Map<Field, Object> row : rows) {
+      values.add(
+          Stream.concat(
+                  Arrays.stream(Field.values()).map(row::get),
+                  Stream.of(0L, nextOffset++, nowMillis))
+              .toList());
+    }
+    DataFile file =
+        table.writeFile(
+            level,
+            List.of(Vectors.createBatch(mapList(table.schema.columns(), Column::type), values)));
+    removedFiles.forEach(rowsByFile::remove);
+    rowsByFile.put(file, rows);
+    table.commitChange(operation, List.of(file), removedFiles);
+  }
+
+  private Map<Field, Object> createRow(int latePercent) {
+    int slot = random.nextInt(sessions.length);
+    if (sessions[slot] == null || random.nextInt(40) == 0) {
+      sessions[slot] =
+          new long[] {random.nextInt(20) == 0 ? 1 : random.nextInt(500), random.nextLong() >>> 1};
+    }
+    boolean isLate = random.nextInt(100) < latePercent;
+    // Users without sessions have runs that span most of the table's times.
+    boolean hasSession = !isLate || random.nextInt(4) == 0;
+    long user = hasSession ? sessions[slot][0] : 1000 + random.nextInt(1500);
+    long session = hasSession ? sessions[slot][1] : random.nextLong() >>> 1;
+    nowMillis += 10;
+    long time = isLate ? drawTime() : nowMillis;
+    while (!usedTimes.add(time)) {
+      time++;
+    }
+    // Later rows add pages, which widens the codes, and have smaller amounts, which moves the base.
+    int rowNumber = usedTimes.size();
+    long amountBase = getColumn(Field.AMOUNT).isWidened() ? -5_000_000_000L : -rowNumber / 10;
+    Map<Field, Object> row = new EnumMap<>(Field.class);
+    row.put(Field.USER_ID, user == 0 ? null : (Object) user);
+    row.put(Field.EVENT_TIME, time);
+    row.put(Field.SESSION, session);
+    row.put(Field.DEVICE, session % 7 == 0 ? null : "device" + (session & 3));
+    row.put(Field.CAMPAIGN, session % 3 == 0 ? null : (Object) (session >>> 8 & 31));
+    row.put(Field.KIND, KINDS.get(random.nextInt((session & 16) == 0 ? 7 : KINDS.size())));
+    row.put(
+        Field.PAGE,
+        "page" + ((session & 32) == 0 ? session % 5 : random.nextInt(5 + rowNumber / 300)));
+    row.put(
+        Field.AMOUNT,
+        random.nextInt(20) == 0 ? (Object) (amountBase + random.nextInt(100_000)) : null);
+    row.put(Field.ORDER_ID, random.nextLong());
+    row.put(
+        Field.URL,
+        "/shop/" + random.nextInt(40) + "/item?id=" + Long.toHexString(random.nextLong()));
+    return row;
+  }
+
+  @Override
+  public void close() {
+    table.close();
+  }
+}
