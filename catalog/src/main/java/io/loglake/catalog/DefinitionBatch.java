@@ -43,6 +43,8 @@ public interface DefinitionBatch {
 
   void alterColumnType(String tableName, String columnName, DataType type);
 
+  void dropNotNull(String tableName, String columnName);
+
   void setTableOptions(String tableName, Map<String, String> options);
 
   /** The table keeps its id and its topic. */

@@ -139,6 +139,16 @@ public final class TableDefinitions {
             column.isWidened() || type.kind() != TypeKind.TIMESTAMP));
   }
 
+  public static TableDefinition dropNotNull(TableDefinition table, String name) {
+    Column column = getColumn(table, name);
+    if (column.isHidden()) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "Hidden column \"%s\" cannot be changed".formatted(name));
+    }
+    return column.nullable() ? table : replaceColumn(table, column.withoutNotNull());
+  }
+
   private static boolean keepsStoredValues(DataType oldType, DataType newType) {
     return switch (oldType.kind()) {
       case INTEGER, BIGINT -> newType.equals(DataType.BIGINT);

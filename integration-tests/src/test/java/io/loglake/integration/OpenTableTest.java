@@ -236,6 +236,22 @@ class OpenTableTest {
   }
 
   @Test
+  void readsFilesFromBeforeAndAfterAWidening() {
+    runScript(
+        """
+        from decimal import Decimal
+        sql.execute("CREATE TABLE open_widened (id INTEGER NOT NULL, price DECIMAL(5, 2) NOT NULL) WITH (source = 'none')")
+        sql.execute("INSERT INTO open_widened VALUES (-1, -1.25)")
+        for change in ["id TYPE BIGINT", "price TYPE DECIMAL(18, 2)", "price DROP NOT NULL"]:
+            sql.execute("ALTER TABLE open_widened ALTER " + change)
+        sql.execute("INSERT INTO open_widened VALUES (4294967296, 123456789012.5), (2, NULL)")
+        rows = catalog.load_table("public.open_widened").scan().to_arrow().sort_by("id").to_pylist()
+        assert [tuple(row.values()) for row in rows] == [
+            (-1, Decimal("-1.25")), (2, None), (4294967296, Decimal("123456789012.5"))], rows
+        """);
+  }
+
+  @Test
   void assignsEachSchemaItsOwnId() {
     runScript(
         """

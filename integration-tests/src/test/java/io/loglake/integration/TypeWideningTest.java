@@ -79,6 +79,100 @@ class TypeWideningTest {
   }
 
   @Test
+  void storesNullsAfterDropNotNull() throws SQLException {
+    cluster.execute(
+        """
+        CREATE TABLE relaxed (id INTEGER NOT NULL, page TEXT NOT NULL, time TIMESTAMP NOT NULL,
+          tags MAP<VARCHAR, VARCHAR> NOT NULL)
+        WITH (kafka_partitions = '1', bucket_by = 'id', partition_by = 'page', time_column = 'time')
+        """);
+    String record = "{\"id\":%d,\"page\":\"a\",\"time\":\"2027-01-01\",\"tags\":{\"k\":\"v\"}}";
+    cluster.produce(
+        "relaxed", List.of(record.formatted(1), record.formatted(2), record.formatted(3)));
+    cluster.waitForRowCount("relaxed", 3);
+    String countQuery =
+        "SELECT count(*), count(id), count(page), count(time), count(tags), count(tags['k']), sum(id) FROM relaxed";
+    assertThat(cluster.queryRows(countQuery)).containsExactly("3|3|3|3|3|3|6");
+
+    for (String column : List.of("id", "page", "time", "tags", "tags")) {
+      cluster.execute("ALTER TABLE relaxed ALTER COLUMN " + column + " DROP NOT NULL");
+    }
+    cluster.produce("relaxed", List.of("{}"));
+    cluster.waitForRowCount("relaxed", 4);
+    // Each change alone must restart the writers.
+    cluster.execute("ALTER TABLE relaxed ALTER id TYPE BIGINT");
+    cluster.produce("relaxed", List.of("{\"id\":4294967296}"));
+    cluster.waitForRowCount("relaxed", 5);
+    cluster.execute("INSERT INTO relaxed (page) VALUES ('b')");
+
+    assertThat(cluster.queryRows(countQuery)).containsExactly("6|4|4|3|3|3|4294967302");
+    cluster.execute("DELETE FROM relaxed WHERE id = 2");
+    assertThat(cluster.queryRows(countQuery)).containsExactly("5|3|3|2|2|2|4294967300");
+    assertThat(
+            cluster.queryRows(
+                "SELECT DISTINCT is_nullable FROM information_schema.columns WHERE table_name = 'relaxed'"))
+        .containsExactly("YES");
+    Programs.runLogLake("verify", "--dir", cluster.getDirectory().toString(), "--table", "relaxed")
+        .requireSuccess();
+  }
+
+  @Test
+  void writesNoRowWithAnOutdatedDefinition() throws SQLException {
+    cluster.execute(
+        "CREATE TABLE pending (a INTEGER NOT NULL, b INTEGER NOT NULL, c INTEGER) WITH (source = 'none')");
+    cluster.execute(
+        """
+        BEGIN; INSERT INTO pending VALUES (1, 1, 1);
+        ALTER TABLE pending ALTER a DROP NOT NULL; ALTER TABLE pending ALTER a TYPE BIGINT;
+        INSERT INTO pending VALUES (NULL, 2, 2), (4294967296, 3, 3); COMMIT
+        """);
+    for (String change : List.of("b DROP NOT NULL", "c TYPE BIGINT")) {
+      try (var connection = cluster.connect();
+          var statement = connection.createStatement()) {
+        statement.execute("BEGIN; INSERT INTO pending VALUES (4, 4, 4)");
+        cluster.execute("ALTER TABLE pending ALTER " + change);
+
+        assertThatThrownBy(
+                () -> statement.execute("INSERT INTO pending VALUES (5, NULL, 5); COMMIT"))
+            .hasFieldOrPropertyWithValue("SQLState", "40001");
+      }
+    }
+
+    assertThat(cluster.queryRows("SELECT count(*), count(a), sum(a), sum(b) FROM pending"))
+        .containsExactly("3|2|4294967297|6");
+  }
+
+  @Test
+  void keepsViewsAndPreparedStatementsRight() throws SQLException {
+    cluster.execute(
+        """
+        CREATE TABLE prepared (id INTEGER NOT NULL, viewed INTEGER NOT NULL) WITH (source = 'none');
+        INSERT INTO prepared VALUES (-1, 1); CREATE VIEW prepared_view AS SELECT viewed FROM prepared
+        """);
+    try (var connection = cluster.connect();
+        var rows = connection.prepareStatement("SELECT id FROM prepared ORDER BY 1");
+        var counts =
+            connection.prepareStatement("SELECT count(viewed), sum(id + 1) FROM prepared")) {
+      // The driver prepares a statement on the server from its fifth use.
+      for (int round = 0; round < 7; round++) {
+        assertThat(TestCluster.readRows(rows.executeQuery())).containsExactly("-1");
+        assertThat(TestCluster.readRows(counts.executeQuery())).containsExactly("1|0");
+      }
+
+      cluster.execute("ALTER TABLE prepared ALTER id TYPE BIGINT");
+      cluster.execute("ALTER TABLE prepared ALTER viewed DROP NOT NULL");
+      cluster.execute("INSERT INTO prepared VALUES (4294967296, NULL)");
+
+      assertThat(TestCluster.readRows(rows.executeQuery())).containsExactly("-1", "4294967296");
+      assertThat(TestCluster.readRows(counts.executeQuery())).containsExactly("1|4294967297");
+    }
+    assertThat(cluster.queryRows("SELECT count(*), count(viewed) FROM prepared_view"))
+        .containsExactly("2|1");
+    assertThatThrownBy(() -> cluster.execute("ALTER TABLE prepared ALTER viewed TYPE BIGINT"))
+        .hasMessageContaining("prepared_view");
+  }
+
+  @Test
   void refusesOtherChanges() throws SQLException {
     cluster.execute(
         "CREATE TABLE fixed_types (small INTEGER, large BIGINT, price DECIMAL(9, 2)) WITH (source = 'none')");
@@ -93,6 +187,8 @@ class TypeWideningTest {
             "price TYPE DECIMAL(19, 2)",
             "price TYPE NUMERIC",
             "small TYPE BIGINT USING small + 1",
+            "small SET NOT NULL",
+            "_source_offset DROP NOT NULL",
             "_source_partition TYPE BIGINT")) {
       assertThatThrownBy(
               () -> cluster.execute("ALTER TABLE fixed_types ALTER COLUMN " + change), change)

@@ -302,6 +302,7 @@ final class DefinitionExecutor {
         }
         batch.addColumn(add.tableName(), add.column());
       }
+      case Command.DropNotNull drop -> batch.dropNotNull(drop.tableName(), drop.columnName());
       case Command.AlterColumnType alter -> {
         batch.alterColumnType(alter.tableName(), alter.columnName(), alter.type());
         views.checkDependentViews(batch.getTable(alter.tableName()));

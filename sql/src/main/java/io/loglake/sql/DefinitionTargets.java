@@ -128,6 +128,7 @@ final class DefinitionTargets {
           Stream.concat(streamUserIds(change.roleNames()), streamUserIds(change.granteeNames()));
       case Command.DropColumn drop -> streamColumnIds(drop.tableName(), drop.columnName());
       case Command.RenameColumn rename -> streamColumnIds(rename.tableName(), rename.columnName());
+      case Command.DropNotNull drop -> streamColumnIds(drop.tableName(), drop.columnName());
       case Command.AlterColumnType alter -> streamColumnIds(alter.tableName(), alter.columnName());
       case Command.AlterTable alter -> streamRelationIds(List.of(alter.tableName()));
       case Command.DropTable drop -> streamRelationIds(List.of(drop.name()));

@@ -51,8 +51,8 @@ final class PendingChanges {
 
   /**
    * Throws unless {@code current} is the table {@code bound}, with the same columns. Equal schemas
-   * can differ in their column names: the field id of an uncommitted column goes to the first
-   * transaction that commits one.
+   * can differ in NOT NULL and in column names: the field id of an uncommitted column goes to the
+   * first transaction that commits one.
    */
   static void checkSameDefinition(TableDefinition bound, Optional<TableDefinition> current) {
     if (current
@@ -60,14 +60,15 @@ final class PendingChanges {
             table ->
                 table.tableId() == bound.tableId()
                     && table.schema().equals(bound.schema())
-                    && listColumnNames(table).equals(listColumnNames(bound)))
+                    && describeColumns(table).equals(describeColumns(bound)))
         .isEmpty()) {
       throw createConcurrentDdlError(bound.name());
     }
   }
 
-  private static List<String> listColumnNames(TableDefinition table) {
-    return Lists.transform(table.schema().columns(), Column::name);
+  private static List<Map.Entry<String, Boolean>> describeColumns(TableDefinition table) {
+    return Lists.transform(
+        table.schema().columns(), column -> Map.entry(column.name(), column.nullable()));
   }
 
   static LogLakeException createConcurrentDdlError(String relationName) {

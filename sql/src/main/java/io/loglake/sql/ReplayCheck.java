@@ -33,6 +33,7 @@ final class ReplayCheck {
         switch (command) {
           case Command.AddColumn _,
               Command.AlterColumnType _,
+              Command.DropNotNull _,
               Command.RenameColumn _,
               Command.DropColumn _ ->
               true;

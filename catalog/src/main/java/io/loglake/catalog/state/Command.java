@@ -76,6 +76,8 @@ public sealed interface Command {
   record AlterColumnType(String tableName, String columnName, DataType columnType)
       implements TableCommand {}
 
+  record DropNotNull(String tableName, String columnName) implements TableCommand {}
+
   record SetTableOptions(String tableName, Map<String, String> options) implements TableCommand {}
 
   record RenameTable(String tableName, String newName) implements TableCommand {}

@@ -130,6 +130,11 @@ final class TransactionBuilder implements DefinitionBatch {
   }
 
   @Override
+  public void dropNotNull(String tableName, String columnName) {
+    addCommand(new Command.DropNotNull(tableName, columnName));
+  }
+
+  @Override
   public void setTableOptions(String tableName, Map<String, String> options) {
     addCommand(new Command.SetTableOptions(tableName, options));
   }
@@ -262,6 +267,10 @@ final class TransactionBuilder implements DefinitionBatch {
               Operation.ALTER,
               TableDefinitions.alterColumnType(
                   getTable(alter.tableName()), alter.columnName(), alter.columnType()));
+      case Command.DropNotNull drop ->
+          addUpdate(
+              Operation.ALTER,
+              TableDefinitions.dropNotNull(getTable(drop.tableName()), drop.columnName()));
       case Command.SetTableOptions set ->
           addUpdate(
               Operation.ALTER,

@@ -2,6 +2,7 @@ package io.loglake.catalog.state;
 
 import static io.loglake.catalog.TestTables.createTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.loglake.catalog.Checkpoint;
 import io.loglake.core.Json;
@@ -28,6 +29,17 @@ class ColumnCommandTest {
     TableDefinition table = builder.getTable("events");
     assertThat(new String(Json.encode(table), StandardCharsets.UTF_8)).doesNotContain("aliases");
     assertThat(Checkpoint.computeParsingFingerprint(table)).isEqualTo(1_594_658_450_220_346_695L);
+  }
+
+  @Test
+  void refusesAWideningThatAnEarlierVersionLoggedAndRefused() {
+    assertThatThrownBy(
+            () ->
+                UnbatchedCommands.validateOptions(
+                    new Command.AlterColumnType("events", "count", DataType.BIGINT)))
+        .hasMessageContaining("cannot widen");
+    UnbatchedCommands.validateOptions(
+        new Command.AlterColumnType("events", "time", DataType.TIMESTAMPTZ));
   }
 
   private static Command.TableCommand decodeCommand(String type, String fields) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     since, and which still match fields; null leaves them to {@link ColumnNames#resolveAliases}
  * @param isDropped whether DROP COLUMN has hidden it. Row checksums include its values, so
  *     compaction keeps them.
- * @param isWidened whether ALTER COLUMN has widened its type
+ * @param isWidened whether ALTER COLUMN has widened its type or dropped its NOT NULL
  */
 public record Column(
     int fieldId,
@@ -75,6 +75,11 @@ public record Column(
         aliases,
         isDropped,
         isWidened);
+  }
+
+  public Column withoutNotNull() {
+    return new Column(
+        fieldId, name, type, true, isSmallint, path, formerNames, aliases, isDropped, true);
   }
 
   Column withFieldSource(@Nullable String newPath, List<String> newAliases) {

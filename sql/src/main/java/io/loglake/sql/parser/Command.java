@@ -103,6 +103,9 @@ public sealed interface Command {
   record AlterColumnType(String tableName, String columnName, DataType type, boolean convertsInUtc)
       implements AlterTable {}
 
+  /** ALTER TABLE ALTER COLUMN DROP NOT NULL. */
+  record DropNotNull(String tableName, String columnName) implements AlterTable {}
+
   /** ALTER TABLE SET. */
   record SetTableOptions(String tableName, Map<String, String> options) implements AlterTable {}
 

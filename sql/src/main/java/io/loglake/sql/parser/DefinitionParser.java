@@ -249,8 +249,12 @@ final class DefinitionParser {
   private Command parseAlterColumn(String tableName) {
     cursor.acceptSyntax("column");
     String name = cursor.expectIdentifier();
+    if (cursor.acceptSyntax("drop", "not", "null")) {
+      rejectSecondAction();
+      return new Command.DropNotNull(tableName, name);
+    }
     if (!cursor.acceptSyntax("type") && !cursor.acceptSyntax("set", "data", "type")) {
-      throw cursor.createUnsupportedError("ALTER COLUMN other than TYPE");
+      throw cursor.createUnsupportedError("ALTER COLUMN other than TYPE and DROP NOT NULL");
     }
     DataType type = TypeNames.resolveType(parseColumnType());
     boolean hasUsing = cursor.acceptSyntax("using");
