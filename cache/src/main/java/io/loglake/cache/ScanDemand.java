@@ -2,11 +2,12 @@ package io.loglake.cache;
 
 import io.loglake.cache.block.BlockGroup;
 import io.loglake.cache.block.BlockKey;
-import io.loglake.cache.derived.DerivedColumns;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.cache.shard.FileSet;
 import io.loglake.cache.shard.TableCache;
+import io.loglake.core.cost.BlockKind;
+import io.loglake.core.cost.CostModel;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSnapshot;
@@ -18,22 +19,6 @@ import java.util.function.Function;
 
 /** The blocks that a scan would read from the cache, and the cost of those that are missing. */
 public final class ScanDemand {
-  private static final int ROW_ORDER_NANOS_PER_ROW = 50;
-
-  /** Includes the bitmaps and run indexes that the first scans of a column build. */
-  private static final int COLUMN_NANOS_PER_ROW = 15;
-
-  private static final int MAP_KEY_NANOS_PER_ROW = 30;
-  private static final int TEXT_INDEX_NANOS_PER_ROW = 280;
-
-  /** The sizes of blocks that have never been loaded. */
-  private static final double RUNS_BYTES_PER_ROW = 0.5;
-
-  private static final double SOURCE_ROWS_BYTES_PER_ROW = 0.2;
-  private static final int TIME_BYTES_PER_ROW = 4;
-  private static final int CODE_BYTES_PER_ROW = 2;
-  private static final int TEXT_INDEX_BYTES_PER_ROW = 6;
-
   private final TableCache table;
   private final Function<Column, BlockKey> textIndexKeys;
   private final List<Miss> misses = new ArrayList<>();
@@ -74,7 +59,7 @@ public final class ScanDemand {
 
   private void addShard(List<Segment> segments, List<Column> columns) {
     long previousBytes = totalBytes;
-    addBlocks(segments, BlockKey.Structure.RUNS, RUNS_BYTES_PER_ROW, ROW_ORDER_NANOS_PER_ROW);
+    addBlocks(segments, BlockKey.Structure.RUNS, BlockKind.RUNS);
     int firstColumnMiss = misses.size();
     for (Column column : columns) {
       BlockKey key = segments.getFirst().getBlockKey(column);
@@ -86,18 +71,9 @@ public final class ScanDemand {
         addBlocks(
             segments.stream().filter(segment -> !segment.getBlocks().contains(key)).toList(),
             textIndexKeys.apply(column),
-            TEXT_INDEX_BYTES_PER_ROW,
-            TEXT_INDEX_NANOS_PER_ROW);
+            BlockKind.TEXT_INDEX);
       } else {
-        int bytesPerRow =
-            key == BlockKey.Structure.TIMES
-                ? TIME_BYTES_PER_ROW
-                : column.type().kind() == TypeKind.DOUBLE ? Double.BYTES : CODE_BYTES_PER_ROW;
-        addBlocks(
-            segments,
-            key,
-            bytesPerRow,
-            DerivedColumns.isDerived(column) ? MAP_KEY_NANOS_PER_ROW : COLUMN_NANOS_PER_ROW);
+        addBlocks(segments, key, key.getKind());
       }
     }
     if (misses.size() > firstColumnMiss) {
@@ -115,14 +91,12 @@ public final class ScanDemand {
             .filter(segment -> segment.getBlocks().contains(BlockKey.Structure.RUNS))
             .toList(),
         BlockKey.Structure.SOURCE_ROWS,
-        SOURCE_ROWS_BYTES_PER_ROW,
-        ROW_ORDER_NANOS_PER_ROW);
+        BlockKind.SOURCE_ROWS);
   }
 
   /** A block of unknown size is assumed to be as dense as the last large one before it. */
-  private void addBlocks(
-      List<Segment> segments, BlockKey key, double defaultBytesPerRow, int nanosPerRow) {
-    double bytesPerRow = defaultBytesPerRow;
+  private void addBlocks(List<Segment> segments, BlockKey key, BlockKind kind) {
+    double bytesPerRow = CostModel.getBytesPerRow(kind);
     for (Segment segment : segments) {
       BlockGroup group = segment.getBlocks();
       long segmentRowCount = segment.getEstimatedRowCount();
@@ -136,7 +110,13 @@ public final class ScanDemand {
       if (!group.isInMemory(key)) {
         isInMemory = false;
         if (!group.contains(key)) {
-          misses.add(new Miss(segment, key, sizeBytes, nanosPerRow * segmentRowCount));
+          // The first scans of a column also build its bitmaps and run indexes.
+          long indexNanos =
+              key instanceof BlockKey.ColumnValues || key == BlockKey.Structure.TIMES
+                  ? segment.estimateLoadNanos(BlockKind.INDEX)
+                  : 0;
+          misses.add(
+              new Miss(segment, key, sizeBytes, segment.estimateLoadNanos(kind) + indexNanos));
         }
       }
     }

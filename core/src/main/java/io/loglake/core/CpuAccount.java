@@ -11,6 +11,11 @@ public interface CpuAccount {
    */
   void chargeCpu(long cpuNanos, boolean isShared);
 
+  /** Notes that work for this account takes a core, until the returned action runs. */
+  default Runnable startWork() {
+    return () -> {};
+  }
+
   /** Returns an object that is equal for all accounts of one share of the node. */
   default Object getShareIdentity() {
     return this;

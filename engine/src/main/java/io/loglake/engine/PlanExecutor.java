@@ -26,7 +26,6 @@ public interface PlanExecutor {
   record Request(
       String queryId,
       String userName,
-      int sessionId,
       PlanNode plan,
       List<List<Batch>> inputs,
       long snapshotId,

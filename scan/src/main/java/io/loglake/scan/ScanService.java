@@ -201,6 +201,11 @@ public class ScanService implements AutoCloseable {
     return cache.measureShardMemoryShares();
   }
 
+  /** See {@link SegmentCache#findFirstCachedMillis}. */
+  public long findFirstCachedMillis() {
+    return cache.findFirstCachedMillis();
+  }
+
   /** Returns the total time that scans have spent on getting evicted blocks back. */
   public long getMissNanos() {
     return cache.getMissNanos();

@@ -177,7 +177,6 @@ final class PlanRunner implements SubplanRunner, AutoCloseable {
     return new PlanExecutor.Request(
         executions.isEmpty() ? queryId : queryId + "." + executions.size(),
         environment.getUser().name(),
-        environment.getProcessId(),
         root,
         inputs,
         environment.getSnapshot().getSnapshotId(),

@@ -3,6 +3,7 @@ package io.loglake.cache.block;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable arrays in one reference-counted native allocation, with a few numbers on the heap that
@@ -16,6 +17,9 @@ public final class Block {
   private final long[] sectionOffsets;
   final long[] header;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  /** Runs when a single reference remains. */
+  private volatile @Nullable Runnable idleListener;
 
   Block(long[] header, long[] sectionOffsets) {
     this.header = header;
@@ -67,13 +71,21 @@ public final class Block {
   }
 
   public void release() {
-    if (referenceCount.decrementAndGet() == 0) {
+    int remainingCount = referenceCount.decrementAndGet();
+    if (remainingCount == 0) {
       BlockMemory.free(address, getSizeBytes() + PADDING_BYTES);
+    } else if (remainingCount == 1 && idleListener instanceof Runnable listener) {
+      listener.run();
     }
   }
 
-  boolean hasSingleReference() {
-    return referenceCount.get() == 1;
+  /**
+   * Returns false if the caller has the only reference. Otherwise {@code listener} runs at least
+   * once after the others are released, on the thread of a reader.
+   */
+  boolean tryAwaitReaders(Runnable listener) {
+    idleListener = listener;
+    return referenceCount.get() > 1;
   }
 
   boolean isFreed() {

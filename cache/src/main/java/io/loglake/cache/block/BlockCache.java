@@ -1,11 +1,10 @@
 package io.loglake.cache.block;
 
 import io.loglake.cache.block.BlockGroup.Retention;
-import io.loglake.cache.block.EvictionPolicy.Victim;
+import io.loglake.cache.block.EvictionPolicy.Rank;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,12 +12,9 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -77,21 +73,23 @@ public final class BlockCache implements AutoCloseable {
   private final Tier memory;
   private final Tier disk;
   private final Set<CacheEntry> entries = new HashSet<>();
-  private final Set<CacheEntry> memoryEntries = new ReferenceOpenHashSet<>();
+  private final EvictionQueue evictionQueue = new EvictionQueue();
 
   /** Blocks that have left the cache, which readers may still reference. */
   private final Set<Block> removedBlocks = new HashSet<>();
 
   private final DiskTier diskTier;
-  private final Executor diskWriter;
+  private final DiskWriteQueue diskWrites;
+  private final BlockAdmission admission =
+      new BlockAdmission(this::getScanCapacityBytes, System::nanoTime);
   private final Counter diskWrittenBytes;
   private final Counter diskReadBytes;
   private final Counter evictedBytes;
   private final Counter corruptFiles;
   private final AtomicInteger sharedScanCount = new AtomicInteger();
   private boolean isClosed;
-  private long unevictableBytes;
-  private final AtomicLong pendingWriteBytes = new AtomicLong();
+  private volatile long unevictableBytes;
+
   private volatile EvictionPolicy policy = new EvictionPolicy(false);
 
   /** Whether a shared scan has started or ended since the last plan. */
@@ -136,7 +134,7 @@ public final class BlockCache implements AutoCloseable {
       Set<String> restorableFileNames,
       Executor diskWriter,
       MeterRegistry registry) {
-    this.diskWriter = diskWriter;
+    diskWrites = new DiskWriteQueue(diskWriter, this::writeToDisk);
     this.limits = limits;
     memory = new Tier();
     memory.capacityBytes = limits.memoryBytes;
@@ -146,13 +144,10 @@ public final class BlockCache implements AutoCloseable {
     disk.registerGauges("loglake.cache.disk", registry);
     Gauge.builder("loglake.cache.pinned.bytes", this, BlockCache::measurePinnedBytes)
         .register(registry);
-    Gauge.builder("loglake.cache.resident.bytes", BlockMemory::getResidentBytes).register(registry);
-    Gauge.builder("loglake.cache.allocated.bytes", BlockMemory::getAllocatedBytes)
-        .register(registry);
     Gauge.builder("loglake.cache.recent.bytes", this, cache -> cache.workingSet.recentBytes())
         .register(registry);
-    Gauge.builder("loglake.cache.resident.limit.bytes", BlockMemory::getLimitBytes)
-        .register(registry);
+    BlockMemory.registerGauges(registry);
+    admission.registerGauges(registry);
     diskReadBytes = registry.counter("loglake.cache.disk.read.bytes");
     diskWrittenBytes = registry.counter("loglake.cache.disk.written.bytes");
     evictedBytes = registry.counter("loglake.cache.evicted.bytes");
@@ -186,18 +181,18 @@ public final class BlockCache implements AutoCloseable {
    * Adds a block as if it had been requested {@code score} times. The caller keeps its reference.
    */
   public void insertBlock(BlockGroup group, BlockKey key, Block block, float score) {
-    long rebuildCostBytes = group.rebuildCostBytes.applyAsLong(key);
+    long rebuildNanos = group.rebuildNanos.applyAsLong(key);
     runLocked(
         cleanup -> {
           if (group.isDropped || isClosed) {
             return;
           }
           CacheEntry entry = addEntry(group, key, block.getSizeBytes());
-          entry.rebuildCostBytes = rebuildCostBytes;
+          entry.rebuildNanos = rebuildNanos;
           entry.addScore(score);
           if (entry.block == null && block.tryRetain()) {
             entry.block = block;
-            memoryEntries.add(entry);
+            evictionQueue.addEntry(entry);
             removedBlocks.remove(block);
             memory.usedBytes += getMemoryCharge(block);
             if (group.retention.get() == Retention.STANDBY) {
@@ -216,13 +211,15 @@ public final class BlockCache implements AutoCloseable {
     return limits;
   }
 
-  /** Like {@link #evictUnreferencedBlocks}, but leaves the protected share of the memory tier. */
-  boolean evictUnprotectedBlocks(long neededBytes) {
-    long unprotectedBytes = memory.usedBytes - getMaxProtectedBytes();
-    displacedBytes =
-        Math.max(0, memory.capacityBytes - (long) (EVICTION_TARGET * memory.usedBytes));
-    return unprotectedBytes > (1 - EVICTION_TARGET) * memory.usedBytes
-        && evictUnreferencedBlocks(Math.min(neededBytes, unprotectedBytes));
+  public BlockAdmission getAdmission() {
+    return admission;
+  }
+
+  /** Returns the memory that scans of old rows may reference without displacing the last day. */
+  public long getScanCapacityBytes() {
+    return memory.capacityBytes
+        - Math.max(0, unevictableBytes - UNCHARGED_BYTES)
+        - Math.min(workingSet.recentBytes(), getMaxProtectedBytes());
   }
 
   private long getMaxProtectedBytes() {
@@ -230,20 +227,32 @@ public final class BlockCache implements AutoCloseable {
   }
 
   /**
-   * Evicts at least {@code neededBytes}, if possible, of the blocks that no reader references, and
-   * returns whether there was any.
+   * Frees unprotected blocks that no reader references, or else a block that waits for the disk,
+   * and returns whether there was any.
    */
+  boolean evictUnprotectedBlocks(long neededBytes) {
+    displacedBytes =
+        Math.max(0, memory.capacityBytes - (long) (EVICTION_TARGET * memory.usedBytes));
+    long batchBytes = (long) ((1 - EVICTION_TARGET) * memory.usedBytes);
+    return evictUnreferencedBlocks(Math.max(neededBytes, batchBytes), Rank.SHARED_SCAN)
+        || diskWrites.cancelLastWrite();
+  }
+
+  /** Like {@link #evictUnprotectedBlocks}, and then takes {@code neededBytes} of the others. */
   boolean evictUnreferencedBlocks(long neededBytes) {
+    return evictUnprotectedBlocks(neededBytes)
+        || evictUnreferencedBlocks(neededBytes, Rank.RECENT_SHARED_SCAN);
+  }
+
+  private boolean evictUnreferencedBlocks(long neededBytes, Rank maxRank) {
     List<Runnable> cleanup = new ArrayList<>();
     synchronized (this) {
-      evictVictims(
-          policy.listMemoryVictims(
-              memoryEntries.stream()
-                  .filter(entry -> Objects.requireNonNull(entry.block).hasSingleReference())
-                  .toList(),
-              getMaxProtectedBytes()),
-          Math.min((double) (memory.usedBytes - neededBytes), EVICTION_TARGET * memory.usedBytes),
-          cleanup);
+      long targetBytes = memory.usedBytes - neededBytes;
+      evictionQueue.startEviction(getMaxProtectedBytes(), false);
+      while (memory.usedBytes > targetBytes
+          && evictionQueue.findVictim(maxRank, false) instanceof CacheEntry victim) {
+        evictBlock(victim, cleanup);
+      }
     }
     cleanup.forEach(Runnable::run);
     return !cleanup.isEmpty();
@@ -335,7 +344,7 @@ public final class BlockCache implements AutoCloseable {
     float slowFactor =
         (float) Math.pow(factor, SCORE_HALF_LIFE_SECONDS / SLOW_SCORE_HALF_LIFE_SECONDS);
     idleBytes =
-        memoryEntries.stream()
+        evictionQueue.getEntries().stream()
             .filter(
                 entry ->
                     entry.score < EvictionPolicy.MAX_IDLE_SCORE
@@ -343,6 +352,7 @@ public final class BlockCache implements AutoCloseable {
             .mapToLong(entry -> entry.sizeBytes)
             .sum();
     displacedBytes = (long) (factor * displacedBytes);
+    evictionQueue.resetOrder(policy);
     workingSet = WorkingSet.measureEntries(entries);
     for (Iterator<CacheEntry> iterator = entries.iterator(); iterator.hasNext(); ) {
       CacheEntry entry = iterator.next();
@@ -372,6 +382,7 @@ public final class BlockCache implements AutoCloseable {
             memory.capacityBytes,
             protectsRecentBlocks ? (long) (EVICTION_TARGET * getMaxProtectedBytes()) : 0,
             disk.capacityBytes);
+    runLocked(_ -> evictionQueue.resetOrder(policy));
   }
 
   /**
@@ -436,13 +447,13 @@ public final class BlockCache implements AutoCloseable {
    * it is expected to serve.
    */
   public double recordMiss(BlockGroup group, BlockKey key, long estimatedSizeBytes) {
-    long rebuildCostBytes = group.rebuildCostBytes.applyAsLong(key);
+    long rebuildNanos = group.rebuildNanos.applyAsLong(key);
     synchronized (this) {
       if (group.isDropped || group.contains(key)) {
         return 1;
       }
       CacheEntry entry = addEntry(group, key, estimatedSizeBytes);
-      entry.rebuildCostBytes = rebuildCostBytes;
+      entry.rebuildNanos = rebuildNanos;
       entry.addScore(1);
       return policy.estimateReadsPerLoad(
           entry, marginalValue, workingSet.recentBytes() < getMaxProtectedBytes());
@@ -468,6 +479,9 @@ public final class BlockCache implements AutoCloseable {
   public void addSharedScans(int count) {
     sharedScanCount.addAndGet(count);
     hasRecentSharedScan = true;
+    if (count < 0) {
+      evictionQueue.recordSharedScanEnd();
+    }
   }
 
   /** Returns whether a wide column of {@code sizeBytes} would displace no block that is in use. */
@@ -479,7 +493,8 @@ public final class BlockCache implements AutoCloseable {
 
   public boolean hasFreeDisk() {
     return !isOvercommitted()
-        && disk.usedBytes + pendingWriteBytes.get() < FREE_SPACE_THRESHOLD * disk.capacityBytes;
+        && disk.usedBytes + diskWrites.getPendingBytes()
+            < FREE_SPACE_THRESHOLD * disk.capacityBytes;
   }
 
   /** Returns whether the reused blocks exceed both tiers together. */
@@ -585,51 +600,36 @@ public final class BlockCache implements AutoCloseable {
     if (memory.usedBytes <= memory.capacityBytes + (sharedScanCount.get() > 0 ? excessBytes : 0)) {
       return;
     }
-    List<Victim> victims = policy.listMemoryVictims(memoryEntries, getMaxProtectedBytes());
-    long sharedBytes =
-        victims.stream()
-            .filter(Victim::isInSharedScan)
-            .mapToLong(victim -> victim.entry().sizeBytes + ENTRY_OVERHEAD_BYTES)
-            .sum();
-    excessBytes =
-        Math.clamp(
-            sharedBytes - (long) (MAX_SHARED_SCAN_SHARE * memory.capacityBytes), 0, reserveBytes);
-    evictVictims(victims, EVICTION_TARGET * memory.capacityBytes + excessBytes, cleanup);
-  }
-
-  private void evictVictims(List<Victim> victims, double targetBytes, List<Runnable> cleanup) {
-    // A heap is built in linear time, and only a few of the blocks are evicted.
-    Queue<Victim> queue = new PriorityQueue<>(victims);
-    while (memory.usedBytes > targetBytes && !queue.isEmpty()) {
-      Victim victim = queue.remove();
-      evictedBytes.increment((double) victim.entry().sizeBytes);
-      idleBytes = Math.max(0, idleBytes - victim.entry().sizeBytes);
-      evictBlock(victim.entry(), cleanup);
+    evictionQueue.startEviction(getMaxProtectedBytes(), true);
+    excessBytes = 0;
+    // A referenced block moves to the reserve, so a one-off scan displaces no better block.
+    while (evictionQueue.findVictim(Rank.RECENT_SHARED_SCAN, true) instanceof CacheEntry victim) {
+      long maxSharedBytes = (long) (MAX_SHARED_SCAN_SHARE * memory.capacityBytes);
+      excessBytes =
+          Math.clamp(
+              evictionQueue.getSharedScanBytes() - maxSharedBytes, excessBytes, reserveBytes);
+      if (memory.usedBytes <= EVICTION_TARGET * memory.capacityBytes + excessBytes) {
+        return;
+      }
+      evictBlock(victim, cleanup);
     }
   }
 
   private void evictBlock(CacheEntry entry, List<Runnable> cleanup) {
     Block block = Objects.requireNonNull(entry.block);
+    evictedBytes.increment((double) entry.sizeBytes);
+    idleBytes = Math.max(0, idleBytes - entry.sizeBytes);
     double maxPendingBytes =
         Math.max(MIN_WRITE_QUEUE_BYTES, 2 * (1 - EVICTION_TARGET) * memory.capacityBytes);
     if (entry.isPlannedForDisk
         && entry.diskCopy == null
         && !entry.isWritePending
-        && pendingWriteBytes.get() < maxPendingBytes
+        && diskWrites.getPendingBytes() < maxPendingBytes
         && block.tryRetain()) {
-      entry.isWritePending = true;
-      pendingWriteBytes.addAndGet(block.getSizeBytes());
-      cleanup.add(() -> diskWriter.execute(() -> writeEvictedBlock(entry, block)));
+      cleanup.add(diskWrites.addWrite(entry, block));
     }
     entry.evictedBlock = block;
     removeBlock(entry, cleanup);
-  }
-
-  private void writeEvictedBlock(CacheEntry entry, Block block) {
-    writeToDisk(entry, block);
-    entry.isWritePending = false;
-    pendingWriteBytes.addAndGet(-block.getSizeBytes());
-    block.release();
   }
 
   private void writeToDisk(CacheEntry entry, Block block) {
@@ -670,8 +670,8 @@ public final class BlockCache implements AutoCloseable {
   private void removeBlock(CacheEntry entry, List<Runnable> cleanup) {
     Block block = entry.block;
     if (block != null) {
+      evictionQueue.removeEntry(entry);
       entry.block = null;
-      memoryEntries.remove(entry);
       memory.usedBytes -= getMemoryCharge(block);
       removedBlocks.add(block);
       cleanup.add(block::release);
@@ -687,7 +687,7 @@ public final class BlockCache implements AutoCloseable {
     }
   }
 
-  private static long getMemoryCharge(Block block) {
+  static long getMemoryCharge(Block block) {
     return block.getSizeBytes() + ENTRY_OVERHEAD_BYTES;
   }
 

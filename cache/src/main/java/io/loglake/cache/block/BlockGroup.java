@@ -15,7 +15,7 @@ public final class BlockGroup {
   final ConcurrentHashMap<BlockKey, CacheEntry> entries = new ConcurrentHashMap<>();
   final Supplier<Retention> retention;
   final BooleanSupplier isRecent;
-  final ToLongFunction<BlockKey> rebuildCostBytes;
+  final ToLongFunction<BlockKey> rebuildNanos;
   final Predicate<BlockKey> isRare;
   volatile boolean isDropped;
 
@@ -32,19 +32,19 @@ public final class BlockGroup {
    * Creates an empty group.
    *
    * @param isRecent whether the blocks have rows of the last day, which older rows do not displace
-   * @param rebuildCostBytes for the key of a block, the cost of building it again that does not
-   *     depend on its size, as an equivalent size
+   * @param rebuildNanos for the key of a block, the CPU time of building it again that does not
+   *     depend on its size
    * @param isRare whether a block belongs to a rare column
    */
   public BlockGroup(
       Supplier<Retention> retention,
       BooleanSupplier isRecent,
-      ToLongFunction<BlockKey> rebuildCostBytes,
+      ToLongFunction<BlockKey> rebuildNanos,
       Predicate<BlockKey> isRare) {
     this.isRare = isRare;
     this.isRecent = isRecent;
     this.retention = retention;
-    this.rebuildCostBytes = rebuildCostBytes;
+    this.rebuildNanos = rebuildNanos;
   }
 
   public BlockGroup() {

@@ -1,5 +1,7 @@
 package io.loglake.cache.block;
 
+import io.loglake.core.cost.BlockKind;
+
 /** Identifies a block among those of one segment. */
 public sealed interface BlockKey {
   /**
@@ -8,6 +10,17 @@ public sealed interface BlockKey {
    */
   default boolean isWide() {
     return false;
+  }
+
+  default BlockKind getKind() {
+    return switch (this) {
+      case Structure.RUNS -> BlockKind.RUNS;
+      case Structure.TIMES -> BlockKind.TIMES;
+      case Structure.KEYS -> BlockKind.KEYS;
+      case Structure.SOURCE_ROWS -> BlockKind.SOURCE_ROWS;
+      case ColumnValues _ -> BlockKind.NARROW_COLUMN;
+      case Index _ -> BlockKind.INDEX;
+    };
   }
 
   /** The blocks that every segment has. */

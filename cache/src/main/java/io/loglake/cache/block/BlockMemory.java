@@ -3,6 +3,8 @@ package io.loglake.cache.block;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -29,6 +31,14 @@ final class BlockMemory {
 
   private BlockMemory() {}
 
+  static void registerGauges(MeterRegistry registry) {
+    Gauge.builder("loglake.cache.resident.bytes", BlockMemory::getResidentBytes).register(registry);
+    Gauge.builder("loglake.cache.allocated.bytes", BlockMemory::getAllocatedBytes)
+        .register(registry);
+    Gauge.builder("loglake.cache.resident.limit.bytes", BlockMemory::getLimitBytes)
+        .register(registry);
+  }
+
   static void addCache(BlockCache cache) {
     CACHES.add(cache);
   }
@@ -38,7 +48,7 @@ final class BlockMemory {
   }
 
   /**
-   * At the resident target, evicts unprotected blocks, and then all that no reader references. At
+   * At the resident target, evicts blocks that no reader references, the protected ones last. At
    * the limit, waits for readers, and then throws {@code OVERLOADED}.
    */
   static long allocate(long sizeBytes) {

@@ -19,8 +19,8 @@ final class CacheEntry {
   volatile @Nullable StoredBlock diskCopy;
   volatile long sizeBytes;
 
-  /** The last result of {@link BlockGroup#rebuildCostBytes}. */
-  volatile long rebuildCostBytes;
+  /** The last result of {@link BlockGroup#rebuildNanos}. */
+  volatile long rebuildNanos;
 
   /** The exponentially decayed number of requests. Concurrent updates may be lost. */
   float score;
@@ -35,6 +35,12 @@ final class CacheEntry {
 
   /** Whether {@link #evictedBlock} is referenced until its file has been written. */
   volatile boolean isWritePending;
+
+  /** The position in the {@link EvictionQueue}, if the block is in memory and has one. */
+  EvictionPolicy.@Nullable Victim victim;
+
+  /** The eviction in which {@link #victim} was computed. */
+  int valuedRound;
 
   CacheEntry(BlockGroup group, BlockKey key) {
     this.group = group;

@@ -1,16 +1,11 @@
 package io.loglake.cache.block;
 
 import io.loglake.cache.block.BlockGroup.Retention;
+import io.loglake.core.cost.CostModel;
 import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -30,9 +25,6 @@ record EvictionPolicy(boolean hasSharedScans) {
 
   /** A wide column ranks below any block that was requested in the last minute. */
   private static final float MAX_WIDE_SCORE = 0.4f;
-
-  /** The fixed cost of reading a file, as an equivalent size. */
-  private static final int DISK_READ_COST_BYTES = 64 << 10;
 
   /** The limit of the score in shared scans, where a pass loads a block once for all requests. */
   private static final float MAX_SHARED_SCORE = 12;
@@ -72,39 +64,23 @@ record EvictionPolicy(boolean hasSharedScans) {
     boolean isInSharedScan() {
       return rank == Rank.SHARED_SCAN || rank == Rank.RECENT_SHARED_SCAN;
     }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean isCurrent() {
+      return entry.victim == this;
+    }
   }
 
-  /** Protects the recent blocks of most value, up to {@code maxProtectedBytes}. */
-  List<Victim> listMemoryVictims(Collection<CacheEntry> candidates, long maxProtectedBytes) {
-    Map<BlockGroup, Rank> rankByGroup = new IdentityHashMap<>();
-    List<Victim> victims = new ArrayList<>(candidates.size());
-    List<Victim> protectedVictims = new ArrayList<>();
-    long protectedBytes = 0;
-    for (CacheEntry entry : candidates) {
-      Rank rank = rankByGroup.computeIfAbsent(entry.group, EvictionPolicy::computeRank);
-      boolean isOfOtherScan = entry.score <= MAX_WIDE_SCORE || entry.key.isWide();
-      Victim victim =
-          new Victim(
-              entry,
-              rank != Rank.STANDBY && isOfOtherScan ? Rank.NORMAL : rank,
-              entry.isPlannedForDisk
-                  ? computeValue(entry, DISK_READ_COST_BYTES)
-                  : computeRebuildValue(entry));
-      if (victim.rank == Rank.PROTECTED) {
-        protectedVictims.add(victim);
-        protectedBytes += entry.sizeBytes + BlockCache.ENTRY_OVERHEAD_BYTES;
-      } else {
-        victims.add(victim);
-      }
-    }
-    Queue<Victim> protectedQueue = new PriorityQueue<>(protectedVictims);
-    while (protectedBytes > maxProtectedBytes) {
-      Victim victim = protectedQueue.remove();
-      protectedBytes -= victim.entry.sizeBytes + BlockCache.ENTRY_OVERHEAD_BYTES;
-      victims.add(new Victim(victim.entry, Rank.NORMAL, victim.value));
-    }
-    victims.addAll(protectedQueue);
-    return victims;
+  /** Returns the present rank and value of a block in memory. */
+  Victim createVictim(CacheEntry entry) {
+    Rank rank = computeRank(entry.group);
+    boolean isOfOtherScan = entry.score <= MAX_WIDE_SCORE || entry.key.isWide();
+    return new Victim(
+        entry,
+        rank != Rank.STANDBY && isOfOtherScan ? Rank.NORMAL : rank,
+        entry.isPlannedForDisk
+            ? computeValue(entry, CostModel.REQUEST_NANOS)
+            : computeRebuildValue(entry));
   }
 
   private static Rank computeRank(BlockGroup group) {
@@ -186,8 +162,7 @@ record EvictionPolicy(boolean hasSharedScans) {
     }
     double capacityBytes = plannedMemoryBytes + plannedDiskBytes;
     if (countFitting(kept, capacityBytes, BlockCache.ENTRY_OVERHEAD_BYTES) < kept.size()) {
-      kept.forEach(
-          entry -> entry.rebuildCostBytes = entry.group.rebuildCostBytes.applyAsLong(entry.key));
+      kept.forEach(entry -> entry.rebuildNanos = entry.group.rebuildNanos.applyAsLong(entry.key));
       kept =
           sortEntries(kept.stream(), entry -> -computeRebuildValue(entry) * getHysteresis(entry));
       int keptCount = countFitting(kept, capacityBytes, BlockCache.ENTRY_OVERHEAD_BYTES);
@@ -198,7 +173,7 @@ record EvictionPolicy(boolean hasSharedScans) {
       kept =
           sortEntries(
               kept.stream(),
-              entry -> computeValue(entry, DISK_READ_COST_BYTES) / getHysteresis(entry));
+              entry -> computeValue(entry, CostModel.REQUEST_NANOS) / getHysteresis(entry));
       kept = kept.subList(0, countFitting(kept, plannedDiskBytes, DiskTier.FILE_OVERHEAD_BYTES));
     }
     Set<CacheEntry> planned = new ReferenceOpenHashSet<>(kept);
@@ -215,7 +190,7 @@ record EvictionPolicy(boolean hasSharedScans) {
                         protectedBytes > 0
                             && entry.score > MAX_WIDE_SCORE
                             && entry.group.isRecent.getAsBoolean()),
-            entry -> -computeValue(entry, DISK_READ_COST_BYTES));
+            entry -> -computeValue(entry, CostModel.REQUEST_NANOS));
     return new ReferenceOpenHashSet<>(
         recent.subList(0, countFitting(recent, protectedBytes, BlockCache.ENTRY_OVERHEAD_BYTES)));
   }
@@ -226,8 +201,8 @@ record EvictionPolicy(boolean hasSharedScans) {
     return computeRebuildValue(entry) > DISK_HYSTERESIS * marginalValue
         || scansPerPass
                 * INDEX_SAVING_SHARE
-                * entry.group.rebuildCostBytes.applyAsLong(BlockKey.Structure.TIMES)
-            > entry.rebuildCostBytes;
+                * entry.group.rebuildNanos.applyAsLong(BlockKey.Structure.TIMES)
+            > entry.rebuildNanos;
   }
 
   /** A block that would not stay cached serves one scan, or the scans of one pass. */
@@ -244,13 +219,14 @@ record EvictionPolicy(boolean hasSharedScans) {
   }
 
   private double computeRebuildValue(CacheEntry entry) {
-    return computeValue(entry, entry.rebuildCostBytes);
+    return computeValue(entry, entry.rebuildNanos);
   }
 
-  private double computeValue(CacheEntry entry, long fixedCostBytes) {
+  private double computeValue(CacheEntry entry, long fixedNanos) {
     float score = entry.key.isWide() ? Math.min(entry.score, MAX_WIDE_SCORE) : entry.score;
     double costPerByte =
-        1 + (double) fixedCostBytes / (entry.sizeBytes + BlockCache.ENTRY_OVERHEAD_BYTES);
+        CostModel.BLOCK_READ_NANOS_PER_BYTE
+            + (double) fixedNanos / (entry.sizeBytes + BlockCache.ENTRY_OVERHEAD_BYTES);
     if (score < MAX_IDLE_SCORE) {
       return saturate(entry.slowScore * costPerByte, MAX_IDLE_SCORE);
     }

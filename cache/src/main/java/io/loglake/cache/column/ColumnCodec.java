@@ -3,8 +3,10 @@ package io.loglake.cache.column;
 import com.google.common.collect.Iterables;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.derived.DerivedColumns;
 import io.loglake.cache.dictionary.DictionaryBudget;
 import io.loglake.cache.dictionary.ValueDictionary;
+import io.loglake.core.cost.BlockKind;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
@@ -42,6 +44,7 @@ public final class ColumnCodec implements BlockKey.ColumnValues {
   private static final int MIN_CODED_ROWS = 100_000;
 
   private final int fieldId;
+  private final boolean isDerived;
   private final long creationMillis;
   private final DataType type;
   private final ValueDictionary dictionary;
@@ -51,6 +54,7 @@ public final class ColumnCodec implements BlockKey.ColumnValues {
   ColumnCodec(Column column, boolean usesDictionary, DictionaryBudget budget, long creationMillis) {
     this.creationMillis = creationMillis;
     fieldId = column.fieldId();
+    isDerived = DerivedColumns.isDerived(column);
     type = column.type();
     dictionary = new ValueDictionary(type.kind() == TypeKind.MAP ? DataType.VARCHAR : type, budget);
     mapKeyDictionary = new ValueDictionary(DataType.VARCHAR, budget);
@@ -114,6 +118,16 @@ public final class ColumnCodec implements BlockKey.ColumnValues {
   @Override
   public boolean isWide() {
     return wideBytesPerRow > MAX_NARROW_BYTES_PER_ROW;
+  }
+
+  @Override
+  public BlockKind getKind() {
+    if (isWide()) {
+      return BlockKind.WIDE_COLUMN;
+    }
+    return isDerived
+        ? BlockKind.DERIVED_COLUMN
+        : type.kind() == TypeKind.DOUBLE ? BlockKind.DOUBLE_COLUMN : BlockKind.NARROW_COLUMN;
   }
 
   public boolean hasWidth() {

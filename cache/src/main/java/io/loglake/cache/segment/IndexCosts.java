@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey;
+import io.loglake.core.cost.BlockKind;
+import io.loglake.core.cost.CostModel;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Objects;
@@ -18,7 +20,7 @@ public final class IndexCosts {
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int MAX_INDEX_COUNT = 10_000;
-  private static final double DEFAULT_NANOS_PER_ROW = 4;
+
   private static final double SAMPLE_WEIGHT = 0.3;
 
   /** The builds of smaller segments mostly measure fixed costs. */
@@ -48,6 +50,7 @@ public final class IndexCosts {
 
   double estimateNanosPerRow(BlockKey key) {
     return Objects.requireNonNullElse(
-        nanosPerRowByHash.getIfPresent(key.hashCode()), DEFAULT_NANOS_PER_ROW);
+        nanosPerRowByHash.getIfPresent(key.hashCode()),
+        CostModel.getLoadNanosPerRow(BlockKind.INDEX));
   }
 }

@@ -6,6 +6,8 @@ import io.loglake.cache.block.BlockKey.Structure;
 import io.loglake.cache.column.ColumnCodec;
 import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.order.RowOrder;
+import io.loglake.core.cost.BlockKind;
+import io.loglake.core.cost.CostModel;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
@@ -37,20 +39,6 @@ public final class Segment {
   /** What the first load fixed: the rows read from each file, and the cluster column. */
   public record Origin(
       List<List<RowRange>> fileRows, @Nullable Column clusterColumn, TimeRange times) {}
-
-  /** Fetching and decoding a column costs about the same however small its block is. */
-  private static final int COLUMN_COST_BYTES_PER_ROW = 10;
-
-  /** Costs are in bytes read from the disk tier, each of which takes about this time. */
-  private static final double NANOS_PER_COST_BYTE = 1;
-
-  /** The network takes CPU time on both nodes, and has a fraction of the bandwidth of a disk. */
-  private static final int REMOTE_COST_FACTOR = 4;
-
-  /** The row order takes three columns and a sort. */
-  private static final int ORDER_COST_BYTES_PER_ROW = 50;
-
-  private static final int REQUEST_COST_BYTES = 64 << 10;
 
   final SegmentTable table;
   final Shard shard;
@@ -100,7 +88,7 @@ public final class Segment {
         new BlockGroup(
             () -> table.getRetention(shard),
             this::isRecent,
-            this::estimateRebuildCost,
+            this::estimateRebuildNanos,
             this::isRareBlock);
     this.table = table;
     this.shard = shard;
@@ -277,18 +265,26 @@ public final class Segment {
             && cluster.fieldId() == codec.getFieldId());
   }
 
-  /** Returns the cost that does not depend on the block's size, as an equivalent size. */
-  private long estimateRebuildCost(BlockKey blockKey) {
-    double bytesPerRow =
-        switch (blockKey) {
-          case Structure.TIMES -> COLUMN_COST_BYTES_PER_ROW * getFetchCostFactor();
-          case Structure _ -> ORDER_COST_BYTES_PER_ROW * getFetchCostFactor();
-          case BlockKey.ColumnValues _ -> COLUMN_COST_BYTES_PER_ROW * getFetchCostFactor();
-          case BlockKey.Index _ ->
-              table.getIndexCosts().estimateNanosPerRow(blockKey) / NANOS_PER_COST_BYTE;
-        };
-    long requestCount = blockKey instanceof BlockKey.Index ? 1 : files.size();
-    return REQUEST_COST_BYTES * requestCount + (long) (bytesPerRow * estimatedRowCount);
+  /** Returns the last known size of a block, or an estimate if it has none. */
+  public long estimateSizeBytes(BlockKey blockKey) {
+    long sizeBytes = blocks.findSizeBytes(blockKey);
+    return sizeBytes > 0
+        ? sizeBytes
+        : (long) Math.ceil(CostModel.getBytesPerRow(blockKey.getKind()) * estimatedRowCount);
+  }
+
+  /** Returns the CPU time that does not depend on the block's size. */
+  private long estimateRebuildNanos(BlockKey blockKey) {
+    return blockKey instanceof BlockKey.Index
+        ? CostModel.REQUEST_NANOS
+            + (long) (table.getIndexCosts().estimateNanosPerRow(blockKey) * estimatedRowCount)
+        : CostModel.REQUEST_NANOS * files.size()
+            + (long) (estimateLoadNanos(blockKey.getKind()) * getFetchCostFactor());
+  }
+
+  /** Returns the CPU time of building a block from files on this machine. */
+  public long estimateLoadNanos(BlockKind kind) {
+    return (long) (CostModel.getLoadNanosPerRow(kind) * estimatedRowCount);
   }
 
   private double getFetchCostFactor() {
@@ -298,9 +294,8 @@ public final class Segment {
                   .mapToDouble(
                       file ->
                           file.rowCount()
-                              * (file.level() > 0 && table.getReaders().isLocal(file)
-                                  ? 1.0
-                                  : REMOTE_COST_FACTOR))
+                              * CostModel.getFetchFactor(
+                                  file.level() > 0 && table.getReaders().isLocal(file)))
                   .sum()
               / Math.max(1, files.stream().mapToLong(DataFile::rowCount).sum());
     }

@@ -23,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,12 +147,12 @@ public final class SegmentLoader implements AutoCloseable {
         account,
         score,
         isReload,
-        builder -> builder.loadFromFiles(blockKey, addSharedColumns(segment, columns), priority));
+        builder -> builder.loadFromFiles(blockKey, columns, priority));
   }
 
   /**
-   * Like {@link #requestLoad}, but loads only {@code columns}, ranks their blocks below all others
-   * and counts as a cost of the query if the segment is large.
+   * Like {@link #requestLoad}, but ranks the blocks below all others and counts as a cost of the
+   * query if the segment is large.
    */
   public CompletableFuture<Result> loadRareColumns(
       Segment segment, BlockKey blockKey, List<Column> columns, CpuAccount account) {
@@ -260,8 +259,10 @@ public final class SegmentLoader implements AutoCloseable {
         () -> {
           queue.rounds.recordStart(round);
           long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+          Runnable finishWork = account.startWork();
           build.run();
           account.chargeCpu(THREADS.getCurrentThreadCpuTime() - startCpuNanos, isShared);
+          finishWork.run();
         };
     submitTask(
         queue.executor,
@@ -298,20 +299,6 @@ public final class SegmentLoader implements AutoCloseable {
       completion.complete(null);
     }
     return runningBuild;
-  }
-
-  /** While the cache fills, one request fetches what the other scans of the shard will need. */
-  private static List<Column> addSharedColumns(Segment segment, List<Column> columns) {
-    SegmentTable table = segment.table;
-    return !segment.isPartial()
-            && table.getBlocks().hasFreeMemory()
-            && segment.origin == null
-            && table.getOwnedShards().contains(segment.shard)
-        ? Stream.concat(
-                columns.stream(),
-                table.getColumnUsage().getLocalColumnsInUse(table.getClock().millis()).stream())
-            .toList()
-        : columns;
   }
 
   /** Returns the heap that a build of {@code segment} has reserved when it starts. */

@@ -87,6 +87,9 @@ public final class SegmentReader implements AutoCloseable {
   private final Map<Column, Long> streamedBytesByColumn = new HashMap<>();
   private @Nullable Runs runs;
   private boolean hasRareColumn;
+  private ShardReservation reservation = ShardReservation.NONE;
+  private boolean isAdmitted;
+  private boolean holdsReservation;
 
   /** The CPU time of the builds so far, which a build that encloses them does not count again. */
   private long buildNanos;
@@ -107,6 +110,11 @@ public final class SegmentReader implements AutoCloseable {
     table = segment.getTable();
     expectedColumns.forEach(this::recordColumn);
     codecs = context.getDictionaries().getCodecs();
+  }
+
+  /** Makes the first use of a block wait for {@code shardReservation}. */
+  public void setReservation(ShardReservation shardReservation) {
+    reservation = shardReservation;
   }
 
   public int getFileCount() {
@@ -310,6 +318,10 @@ public final class SegmentReader implements AutoCloseable {
   public @Nullable Block findBlock(BlockKey blockKey) {
     Block block = blocks.get(blockKey);
     if (block == null) {
+      if (!isAdmitted) {
+        holdsReservation = reservation.tryAddReader(segment, context);
+        isAdmitted = true;
+      }
       block = tryAcquire(codecs.qualifyKey(blockKey));
       if (block != null) {
         blocks.put(blockKey, block);
@@ -382,6 +394,11 @@ public final class SegmentReader implements AutoCloseable {
   public void close() {
     blocks.values().forEach(Block::release);
     blocks.clear();
+    if (holdsReservation) {
+      reservation.removeReader();
+    }
+    holdsReservation = false;
+    isAdmitted = false;
     runs = null;
     streams.clear();
     streamedBytesByColumn.values().forEach(bytes -> context.addBatchBytes(-bytes));

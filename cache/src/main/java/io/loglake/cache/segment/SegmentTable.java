@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class SegmentTable {
   /** The longest calendar day. */
-  private static final long RECENT_MILLIS = Duration.ofHours(25).toMillis();
+  public static final long RECENT_MILLIS = Duration.ofHours(25).toMillis();
 
   protected final BlockCache blocks;
   protected final FileReaders readers;

@@ -5,6 +5,7 @@ import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.segment.ReadContext;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentReader;
+import io.loglake.cache.segment.ShardReservation;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
@@ -204,6 +205,7 @@ public final class ShardView {
       List<Segment> selected, List<Column> expectedColumns, TimeRange times, ReadContext context) {
     List<SegmentReader> readers = new ArrayList<>(selected.size());
     Set<Segment> requested = new HashSet<>();
+    ShardReservation reservation = new ShardReservation(selected, expectedColumns, times);
     for (Segment segment : selected) {
       int next = readers.size() + 1;
       readers.add(
@@ -219,6 +221,7 @@ public final class ShardView {
                       expectedColumns,
                       times,
                       context)));
+      readers.getLast().setReservation(reservation);
     }
     return readers;
   }

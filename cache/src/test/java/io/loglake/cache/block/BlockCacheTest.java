@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -116,6 +118,76 @@ class BlockCacheTest {
       assertThat(BlockMemory.getResidentBytes())
           .as("resident bytes beside unreferenced blocks")
           .isLessThanOrEqualTo(targetBytes);
+    } finally {
+      pinnedBlocks.forEach(Block::release);
+    }
+  }
+
+  @Test
+  void evictsForAReaderOnlyAsManyRecentBlocksAsItNeeds() {
+    BlockGroup recent = createRecentGroup();
+    List<Block> pinnedBlocks = new ArrayList<>();
+    try (BlockCache cache = createCappedCache(0, Runnable::run)) {
+      IntStream.range(0, 140).forEach(fieldId -> insertMebibyte(cache, recent, fieldId).release());
+      for (int fieldId = 0; fieldId < 80; fieldId++) {
+        pinnedBlocks.add(insertMebibyte(cache, group, fieldId));
+      }
+      while (cache.getMemoryBytes() >= 220L << 20) {
+        pinnedBlocks.add(Block.allocate(new long[0], 1 << 20));
+      }
+      assertThat(countBlocksInMemory(recent, 140)).isBetween(137L, 139L);
+
+      // The released blocks are evictable again, and go before any recent one.
+      pinnedBlocks.subList(0, 80).forEach(Block::release);
+      pinnedBlocks.subList(0, 80).clear();
+      long recentCount = countBlocksInMemory(recent, 140);
+      IntStream.range(0, 60).forEach(_ -> pinnedBlocks.add(Block.allocate(new long[0], 1 << 20)));
+      assertThat(countBlocksInMemory(recent, 140)).isEqualTo(recentCount);
+    } finally {
+      pinnedBlocks.forEach(Block::release);
+    }
+  }
+
+  @Test
+  void dropsQueuedDiskWritesBeforeRecentBlocks() {
+    BlockGroup recent = createRecentGroup();
+    List<Block> pinnedBlocks = new ArrayList<>();
+    List<Runnable> writes = new ArrayList<>();
+    try (BlockCache cache = createCappedCache(1L << 30, writes::add)) {
+      IntStream.range(0, 140).forEach(fieldId -> insertMebibyte(cache, recent, fieldId).release());
+      IntStream.range(0, 80).forEach(fieldId -> insertMebibyte(cache, group, fieldId).release());
+
+      IntStream.range(0, 100).forEach(_ -> pinnedBlocks.add(Block.allocate(new long[0], 1 << 20)));
+
+      assertThat(countBlocksInMemory(recent, 140)).isEqualTo(140);
+    } finally {
+      writes.forEach(Runnable::run);
+      pinnedBlocks.forEach(Block::release);
+    }
+  }
+
+  @Test
+  void ranksEachBlockAFewTimesWhateverTheNumberOfEvictions() {
+    AtomicInteger rankCount = new AtomicInteger();
+    BlockGroup counted =
+        new BlockGroup(
+            () -> BlockGroup.Retention.NORMAL,
+            () -> rankCount.incrementAndGet() < 0,
+            _ -> 0,
+            _ -> false);
+    List<Block> pinnedBlocks = new ArrayList<>();
+    try (BlockCache cache = createCappedCache(0, Runnable::run)) {
+      IntStream.range(0, 200).forEach(id -> pinnedBlocks.add(insertMebibyte(cache, counted, id)));
+      pinnedBlocks.add(Block.allocate(new long[0], 60 << 20));
+
+      // Each of these allocations is above the resident target, and evicts one block at most.
+      for (int index = 0; index < 100; index++) {
+        pinnedBlocks.removeFirst().release();
+        pinnedBlocks.add(Block.allocate(new long[0], 1 << 20));
+      }
+
+      assertThat(rankCount.get()).isBetween(200, 600);
+      assertThat(countBlocksInMemory(counted, 200)).isEqualTo(100);
     } finally {
       pinnedBlocks.forEach(Block::release);
     }
@@ -363,6 +435,35 @@ class BlockCacheTest {
     }
     cache.planTiers();
     return hitCount;
+  }
+
+  private static BlockGroup createRecentGroup() {
+    return new BlockGroup(() -> BlockGroup.Retention.NORMAL, () -> true, _ -> 0, _ -> false);
+  }
+
+  /** Returns a cache with a resident target of 256 MiB, and a memory tier of 90% of that. */
+  private BlockCache createCappedCache(long diskBytes, Executor diskWriter) {
+    long targetBytes = 256 << 20;
+    return new BlockCache(
+        new BlockCache.Limits(targetBytes / 10 * 9, targetBytes, 4 * targetBytes, diskBytes, 1),
+        directory,
+        Set.of(),
+        diskWriter,
+        new SimpleMeterRegistry());
+  }
+
+  /** Returns the caller's reference. */
+  private static Block insertMebibyte(BlockCache cache, BlockGroup blockGroup, int fieldId) {
+    Block block = Block.allocate(new long[0], 1 << 20);
+    cache.insertBlock(blockGroup, new TestKey(fieldId), block, 5);
+    return block;
+  }
+
+  private static long countBlocksInMemory(BlockGroup blockGroup, int fieldCount) {
+    return IntStream.range(0, fieldCount)
+        .mapToObj(TestKey::new)
+        .filter(blockGroup::isInMemory)
+        .count();
   }
 
   private BlockCache createCache(int memoryBlockCount, int diskBlockCount) {

@@ -38,7 +38,7 @@ public interface QueryContext {
   void addCount(Counter counter, long amount);
 
   /**
-   * Returns whether the session's scans cost far more than most, so that they must not displace the
+   * Returns whether the query's rows cost far more than most, so that it must not displace the
    * cached blocks of others.
    */
   default boolean isCostly() {

@@ -1,7 +1,5 @@
 package io.loglake.query.coordinator;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
@@ -16,7 +14,7 @@ import io.loglake.query.plan.StagePrinter;
 import io.loglake.query.routing.CombinerRouter;
 import io.loglake.query.routing.WorkerRouter;
 import io.loglake.query.trace.TraceLog;
-import io.loglake.query.worker.CostHistory;
+import io.loglake.query.worker.CostClass;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.Worker;
 import io.loglake.rpc.RpcClient;
@@ -32,7 +30,6 @@ import java.util.stream.Collectors;
 
 /** Admits and runs the queries of this node's clients. */
 public final class Coordinator implements PlanExecutor {
-  private static final int MAX_SESSION_COUNT = 10_000;
 
   /** Absorbs bursts, and keeps clients that retry at once from spending the node on refusals. */
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(1);
@@ -41,6 +38,8 @@ public final class Coordinator implements PlanExecutor {
   private final int maxQueryCount;
   private final QueryAdmission scanAdmission;
   private final QueryAdmission lookupAdmission;
+  private final UncachedScanAdmission uncachedAdmission;
+  private final QueryClassifier classifier;
 
   /** What all queries of a coordinator share. */
   record Services(
@@ -56,7 +55,6 @@ public final class Coordinator implements PlanExecutor {
       RowEstimator rows,
       SelectiveFilters filters,
       SlackPolicy slack,
-      LoadingCache<Integer, CostHistory> costsBySession,
       HedgeBudget scanHedges,
       HedgeBudget lookupHedges,
       TraceLog traces) {}
@@ -87,17 +85,14 @@ public final class Coordinator implements PlanExecutor {
             new RowEstimator(),
             new SelectiveFilters(localWorker::estimateBacklogNanos),
             new SlackPolicy(targetLatency),
-            Caffeine.newBuilder()
-                .maximumSize(MAX_SESSION_COUNT)
-                .expireAfterAccess(Duration.ofMinutes(10))
-                .executor(Runnable::run)
-                .build(_ -> new CostHistory()),
             new HedgeBudget(),
             new HedgeBudget(),
             new TraceLog(System::nanoTime));
     this.maxQueryCount = maxQueryCount;
     scanAdmission = new QueryAdmission(maxQueryCount);
     lookupAdmission = new QueryAdmission(maxQueryCount);
+    uncachedAdmission = new UncachedScanAdmission(maxQueryCount, System::nanoTime);
+    classifier = new QueryClassifier(services.rows(), localWorker::findFirstCachedMillis);
   }
 
   /** Returns the combiner of this node, which shares this coordinator's view of the workers. */
@@ -127,21 +122,47 @@ public final class Coordinator implements PlanExecutor {
   @Override
   public Execution startQuery(Request request) {
     boolean isLookup;
+    CostClass costClass;
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot(request.snapshotId())) {
       isLookup = Fragmenter.isLookup(request.plan(), snapshot);
+      costClass = isLookup ? CostClass.ORDINARY : classifier.classifyScan(request.plan(), snapshot);
     }
-    QueryAdmission admission = isLookup ? lookupAdmission : scanAdmission;
     String userName = request.userName();
-    if (!admission
-        .requestPermit(userName)
-        .completeOnTimeout(false, ADMISSION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .join()) {
+    Runnable releaseUncached =
+        costClass == CostClass.UNCACHED ? admitUncachedScan(userName) : () -> {};
+    QueryAdmission admission = isLookup ? lookupAdmission : scanAdmission;
+    if (!awaitPermit(admission.requestPermit(userName), ADMISSION_TIMEOUT)) {
+      releaseUncached.run();
       throw new LogLakeException(
           ErrorCode.OVERLOADED,
           "Too many queries are running on this node; retry later: query.max_concurrency="
               + maxQueryCount);
     }
-    return new QueryExecution(request, services, isLookup, () -> admission.releasePermit(userName));
+    return new QueryExecution(
+        request,
+        services,
+        isLookup,
+        costClass,
+        () -> {
+          admission.releasePermit(userName);
+          releaseUncached.run();
+        });
+  }
+
+  /** Returns the action that releases the permit. */
+  private Runnable admitUncachedScan(String userName) {
+    UncachedScanAdmission.Request request = uncachedAdmission.requestPermit(userName);
+    if (!awaitPermit(request.isGranted(), request.timeout())) {
+      throw new LogLakeException(
+          ErrorCode.OVERLOADED,
+          "Too many scans of uncached rows before the last day are running on this node; retry later: query.max_concurrency="
+              + maxQueryCount);
+    }
+    return () -> uncachedAdmission.releasePermit(userName);
+  }
+
+  private static boolean awaitPermit(CompletableFuture<Boolean> isGranted, Duration timeout) {
+    return isGranted.completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 
   @Override

@@ -16,7 +16,7 @@ import io.loglake.query.trace.QueryTrace;
 import io.loglake.query.trace.TaskTrace;
 import io.loglake.query.trace.TraceRecorder;
 import io.loglake.query.worker.ConcatenatedStream;
-import io.loglake.query.worker.CostHistory;
+import io.loglake.query.worker.CostClass;
 import io.loglake.query.worker.QueryAccount;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +58,7 @@ final class QueryExecution implements PlanExecutor.Execution {
   private final Coordinator.Services services;
   private final Executor stageThreads;
   private final boolean isLookup;
+  private final CostClass costClass;
   private final Runnable onClose;
   private final Duration timeout;
   private final long startNanos = System.nanoTime();
@@ -85,7 +86,9 @@ final class QueryExecution implements PlanExecutor.Execution {
       PlanExecutor.Request request,
       Coordinator.Services services,
       boolean isLookup,
+      CostClass costClass,
       Runnable onClose) {
+    this.costClass = costClass;
     stageThreads = isLookup ? Runnable::run : services.threads();
     this.request = request;
     this.services = services;
@@ -144,7 +147,7 @@ final class QueryExecution implements PlanExecutor.Execution {
         rows = startAttempt(attempt);
         ScanSize scan = firstScan.get();
         if (scan != null) {
-          getCostHistory().recordScan(attempt.getAccount().getExcessNanos());
+
           services
               .slack()
               .recordScan(scan.rowCount, scan.slackNanos, System.nanoTime() - startNanos);
@@ -246,12 +249,8 @@ final class QueryExecution implements PlanExecutor.Execution {
     return (scan == null ? 0 : TimeUnit.NANOSECONDS.toMillis(scan.slackNanos)) - getAgeMillis();
   }
 
-  CostHistory.CostClass getCostClass() {
-    return isLookup ? CostHistory.CostClass.ORDINARY : getCostHistory().getCostClass();
-  }
-
-  private CostHistory getCostHistory() {
-    return services.costsBySession().get(request.sessionId());
+  CostClass getCostClass() {
+    return costClass;
   }
 
   private long getAgeMillis() {

@@ -15,7 +15,7 @@ import io.loglake.engine.value.RecordCodec;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.routing.CombinerRouter;
 import io.loglake.query.trace.TraceRecorder;
-import io.loglake.query.worker.CostHistory;
+import io.loglake.query.worker.CostClass;
 import io.loglake.query.worker.FrameCompression;
 import io.loglake.query.worker.HeldOutputs;
 import io.loglake.query.worker.Protocol;
@@ -188,7 +188,7 @@ final class TaskSender {
       Set<String> avoidedNodeIds,
       int inlineBytes,
       CompletableFuture<LogLakeException> abortion) {
-    boolean isCostly = template.request.costClass() == CostHistory.CostClass.COSTLY;
+    boolean isCostly = template.request.costClass() == CostClass.COSTLY;
     // A standby lacks the columns that only costly scans read.
     boolean prefersOwners = template.request.isLookup() || isCostly;
     return runUnits(
@@ -455,7 +455,7 @@ final class TaskSender {
     for (QueryContext.Counter counter : QueryContext.Counter.values()) {
       account.addCount(counter, response.counts().get(counter.ordinal()));
     }
-    account.addExcessNanos(response.excessNanos());
+
     Protocol.Failure failure = response.failure();
     if (failure != null) {
       throw new LogLakeException(failure.errorCode(), failure.message());

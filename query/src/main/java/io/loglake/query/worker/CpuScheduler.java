@@ -2,14 +2,18 @@ package io.loglake.query.worker;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.query.worker.Priority.Level;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs at most {@code coreCount} drivers at a time, in the order of a {@link FairQueue}. A driver
- * gives up its core while it waits for I/O and when an earlier one is queued. Thread-safe.
+ * Runs at most {@code coreCount} drivers at a time, from a {@link FairQueue} for each level. A
+ * driver gives up its core while it waits for I/O and when an earlier one is queued. Thread-safe.
  */
 final class CpuScheduler {
   private static final int MAX_IO_WAITERS_PER_CORE = 16;
@@ -17,25 +21,35 @@ final class CpuScheduler {
   /** A user is minor if another has this many times its tasks. */
   private static final int MINOR_USER_DIVISOR = 8;
 
+  /** Regular loads keep their cores for this long after any regular work. */
+  private static final long MAX_CORE_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final int coreCount;
   private final long maxSuspendedBytes;
   private final Executor threads;
-  private final FairQueue queue;
+  private final LongSupplier clock;
+  private final FairQueue regularQueue;
+  private final FairQueue limitedQueue;
+  private final LimitedShare limitedShare;
   private final LoadingCache<String, UserQueue> usersByName;
   private long nextSequence;
   private int runningCount;
-  private int ioWaiterCount;
-  private int permitCount;
+  private int regularLoadCount;
+  private long lastRegularWorkNanos;
   private long suspendedBytes;
 
   /**
    * @param maxSuspendedBytes bounds the batches that drivers hold while they have no core
    */
-  CpuScheduler(int coreCount, long maxSuspendedBytes, Executor threads) {
+  CpuScheduler(int coreCount, long maxSuspendedBytes, Executor threads, LongSupplier clock) {
+    this.clock = clock;
     this.maxSuspendedBytes = maxSuspendedBytes;
     this.coreCount = coreCount;
     this.threads = threads;
-    queue = new FairQueue(coreCount);
+    regularQueue = new FairQueue(coreCount);
+    limitedQueue = new FairQueue(coreCount);
+    limitedShare = new LimitedShare(coreCount);
+    lastRegularWorkNanos = clock.getAsLong();
     usersByName =
         Caffeine.newBuilder()
             .expireAfterAccess(Duration.ofDays(1))
@@ -49,7 +63,12 @@ final class CpuScheduler {
 
   /** Counts a task before its first driver is submitted. A negative {@code count} removes tasks. */
   synchronized void addTasks(Priority priority, int count) {
-    queue.addTasks(priority, count);
+    getQueue(priority).addTasks(priority.getQueue(), count);
+  }
+
+  /** See {@link LimitedShare#addCostlyTasks}. */
+  synchronized void addCostlyTasks(UserQueue user, int count) {
+    limitedShare.addCostlyTasks(user, count);
   }
 
   /** Charges a time slice in which a driver of {@code priority} held a core. */
@@ -60,12 +79,17 @@ final class CpuScheduler {
 
   /** Charges the user and the level of {@code priority}, also for work on other threads. */
   synchronized void chargeTime(Priority priority, long cpuNanos, long busyNanos) {
-    queue.chargeTime(priority.user(), priority.level(), cpuNanos, busyNanos);
+    getQueue(priority).chargeTime(priority.getQueue(), busyNanos);
+    limitedShare.chargeTime(priority.level(), cpuNanos, busyNanos, regularQueue.getTaskCount());
+    if (priority.level() == Level.REGULAR) {
+      lastRegularWorkNanos = clock.getAsLong();
+    }
   }
 
   /** Returns whether most of the tasks that {@code user} could wait for are those of another. */
   synchronized boolean isMinorUser(UserQueue user) {
-    return user.getTaskCount() * MINOR_USER_DIVISOR <= queue.findMaxTaskCount();
+    return user.getTaskCount() * MINOR_USER_DIVISOR
+        <= Math.max(regularQueue.findMaxTaskCount(), limitedQueue.findMaxTaskCount());
   }
 
   /** Runs {@code driver} once a core is free. The driver must hold its core when it returns. */
@@ -89,8 +113,23 @@ final class CpuScheduler {
    * it acquires one. I/O waiters are bounded, because each holds a thread and memory.
    */
   synchronized void addIoWaiters(Priority priority, int count) {
-    ioWaiterCount += count;
-    priority.getQueue().addIoWaiters(count);
+    getQueue(priority).addIoWaiters(priority.getQueue(), count);
+  }
+
+  /** Counts a load for a driver of {@code priority} as running, until the returned action runs. */
+  Runnable startLoad(Priority priority) {
+    if (priority.level() != Level.REGULAR) {
+      return () -> {};
+    }
+    addRegularLoads(1);
+    return () -> {
+      addRegularLoads(-1);
+      dispatchTickets(0);
+    };
+  }
+
+  private synchronized void addRegularLoads(int count) {
+    regularLoadCount += count;
   }
 
   /** Blocks until the caller, which has a core, has a slice permit and a core. */
@@ -135,23 +174,59 @@ final class CpuScheduler {
 
   /** Returns whether a queued driver should replace a running one of {@code priority}. */
   synchronized boolean shouldPreempt(Priority priority) {
-    return queue.hasEarlierTicket(priority, this::isRunnable);
+    if (priority.level() == Level.LIMITED && !hasCoreForLimitedDriver(runningCount - 1)) {
+      return true;
+    }
+    Ticket next = findNextTicket(runningCount - 1);
+    if (next == null) {
+      return false;
+    }
+    return next.priority().level() == priority.level()
+        ? FairQueue.precedes(next.priority(), priority)
+        : (next.priority().level() == Level.LIMITED) == limitedShare.hasCredit();
+  }
+
+  private FairQueue getQueue(Priority priority) {
+    return priority.level() == Level.REGULAR ? regularQueue : limitedQueue;
+  }
+
+  /** A level may use the time that the other leaves. */
+  private @Nullable Ticket findNextTicket(int busyCoreCount) {
+    boolean isLimitedFirst = limitedShare.hasCredit();
+    Ticket ticket = (isLimitedFirst ? limitedQueue : regularQueue).findNextTicket(this::isRunnable);
+    return ticket != null || !hasCoreForLimitedDriver(busyCoreCount)
+        ? ticket
+        : (isLimitedFirst ? regularQueue : limitedQueue).findNextTicket(this::isRunnable);
+  }
+
+  /**
+   * The loads of regular drivers run on other threads, so their cores only appear to be free.
+   * Without progress, they may instead wait for a remote node or for the memory of a limited
+   * driver.
+   */
+  private boolean hasCoreForLimitedDriver(int busyCoreCount) {
+    return limitedShare.hasCredit()
+        || busyCoreCount + regularLoadCount < coreCount
+        || clock.getAsLong() - lastRegularWorkNanos > MAX_CORE_RETENTION_NANOS;
   }
 
   private synchronized void addPermits(Priority priority, int count) {
-    permitCount += count;
-    priority.getQueue().addPermits(count);
+    getQueue(priority).addPermits(priority.getQueue(), count);
   }
 
   private synchronized void addTicket(Priority priority, Ticket.Kind kind, Runnable action) {
-    queue.addTicket(new Ticket(priority, nextSequence++, kind, action));
+    getQueue(priority).addTicket(new Ticket(priority, nextSequence++, kind, action));
   }
 
   private void awaitTicket(Priority priority, Ticket.Kind kind, int releasedCoreCount) {
     Semaphore granted = new Semaphore(0);
     addTicket(priority, kind, granted::release);
     dispatchTickets(releasedCoreCount);
-    granted.acquireUninterruptibly();
+    // No other event may follow the end of a retention.
+    while (!Uninterruptibles.tryAcquireUninterruptibly(
+        granted, MAX_CORE_RETENTION_NANOS, TimeUnit.NANOSECONDS)) {
+      dispatchTickets(0);
+    }
   }
 
   private boolean isRunnable(Ticket ticket) {
@@ -159,32 +234,42 @@ final class CpuScheduler {
       case NEW ->
           suspendedBytes <= maxSuspendedBytes
               && isWithinLimit(
+                  ticket.priority(),
                   ticket.priority().getQueue().getIoWaiterCount(),
-                  ioWaiterCount,
+                  getQueue(ticket.priority()).getIoWaiterCount(),
                   MAX_IO_WAITERS_PER_CORE * coreCount);
       case SUSPENDED -> true;
       case PERMIT -> hasFreePermit(ticket.priority());
     };
   }
 
-  /** The permit beyond the cores lets one slice fetch its pages while the others compute. */
+  /**
+   * The permit beyond the cores lets one slice fetch its pages while the others compute. A regular
+   * driver does not wait for limited holders, which get little time.
+   */
   private boolean hasFreePermit(Priority priority) {
-    return isWithinLimit(priority.getQueue().getPermitCount(), permitCount, coreCount + 1);
+    int permitCount =
+        regularQueue.getPermitCount()
+            + (priority.level() == Level.LIMITED ? limitedQueue.getPermitCount() : 0);
+    return isWithinLimit(
+        priority, priority.getQueue().getPermitCount(), permitCount, coreCount + 1);
   }
 
   /**
    * Holders cannot be preempted. So a queue whose {@code ownCount} is below an equal part of {@code
    * limit} may exceed it, up to twice.
    */
-  private boolean isWithinLimit(int ownCount, int totalCount, int limit) {
+  private boolean isWithinLimit(Priority priority, int ownCount, int totalCount, int limit) {
     return totalCount < limit
-        || (totalCount < 2 * limit && ownCount * Math.max(2, queue.getActiveUserCount()) < limit);
+        || (totalCount < 2 * limit
+            && ownCount * Math.max(2, getQueue(priority).getActiveUserCount()) < limit);
   }
 
   private synchronized @Nullable Ticket pollTicket(int releasedCoreCount) {
     runningCount -= releasedCoreCount;
-    Ticket ticket = runningCount < coreCount ? queue.pollTicket(this::isRunnable) : null;
+    Ticket ticket = runningCount < coreCount ? findNextTicket(runningCount) : null;
     if (ticket != null) {
+      getQueue(ticket.priority()).removeTicket(ticket);
       runningCount++;
       addPermits(ticket.priority(), ticket.kind() == Ticket.Kind.PERMIT ? 1 : 0);
     }

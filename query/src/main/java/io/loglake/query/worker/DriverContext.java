@@ -197,6 +197,11 @@ final class DriverContext implements QueryContext, CpuAccount {
   }
 
   @Override
+  public Runnable startWork() {
+    return scheduler.startLoad(schedule.getPriority());
+  }
+
+  @Override
   public Object getShareIdentity() {
     return schedule.getPriority().getQueue();
   }

@@ -7,10 +7,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the cores among users, whatever their number of tasks, by start-time fair queueing. A
- * user that was idle keeps its position for a burst of core time. Many users with one scan each are
- * thus served in arrival order, which has a far lower p99 than equal slices. {@link CpuScheduler}
- * guards it.
+ * Divides the time of one level among users, whatever their number of tasks, by start-time fair
+ * queueing. A user that was idle keeps its position for a burst of core time. Many users with one
+ * scan each are thus served in arrival order, which has a far lower p99 than equal slices. {@link
+ * CpuScheduler} guards it.
  */
 final class FairQueue {
   private static final long BURST_NANOS_PER_CORE = TimeUnit.MILLISECONDS.toNanos(100);
@@ -19,7 +19,7 @@ final class FairQueue {
   private static final int MAX_REFILL_DIVISOR = 16;
 
   private final long burstNanos;
-  private final Set<UserQueue> activeUsers = new LinkedHashSet<>();
+  private final Set<LevelQueue> activeQueues = new LinkedHashSet<>();
 
   /** The greatest position of a user that has got a core. */
   private long dispatchedNanos;
@@ -27,86 +27,104 @@ final class FairQueue {
   /** The position of a user that becomes active; at most a burst after {@code dispatchedNanos}. */
   private long virtualNanos;
 
+  private int taskCount;
+  private int ioWaiterCount;
+  private int permitCount;
+
   FairQueue(int coreCount) {
     burstNanos = BURST_NANOS_PER_CORE * coreCount;
   }
 
-  /** A user may have tickets only while it has tasks. A negative {@code count} removes tasks. */
-  void addTasks(Priority priority, int count) {
-    UserQueue user = priority.user();
-    priority.getQueue().addTasks(count);
-    if (count > 0 && activeUsers.add(user)) {
-      // The increment keeps activations in order while the virtual time does not advance.
-      user.activate(++virtualNanos);
-      user.expireCredit(virtualNanos - burstNanos);
-    }
-    removeIfIdle(user);
+  /** A negative {@code count} removes tasks. */
+  void addTasks(LevelQueue queue, int count) {
+    taskCount += count;
+    queue.addTasks(count);
+    updateActivity(queue);
   }
 
   void addTicket(Ticket ticket) {
-    ticket.priority().user().addTicket(ticket);
+    ticket.priority().getQueue().addTicket(ticket);
+    updateActivity(ticket.priority().getQueue());
   }
 
-  /** Removes and returns the first ticket for which {@code isRunnable} holds. */
-  @Nullable Ticket pollTicket(Predicate<Ticket> isRunnable) {
-    Ticket ticket = findNextTicket(isRunnable);
-    if (ticket != null) {
-      UserQueue user = ticket.priority().user();
-      user.removeTicket(ticket);
-      dispatchedNanos = Math.max(dispatchedNanos, user.getPositionNanos());
-      virtualNanos = Math.max(virtualNanos, dispatchedNanos);
-      removeIfIdle(user);
+  void removeTicket(Ticket ticket) {
+    LevelQueue queue = ticket.priority().getQueue();
+    queue.removeTicket(ticket);
+    dispatchedNanos = Math.max(dispatchedNanos, queue.getPositionNanos());
+    virtualNanos = Math.max(virtualNanos, dispatchedNanos);
+    updateActivity(queue);
+  }
+
+  /** Returns the first ticket for which {@code isRunnable} holds. */
+  @Nullable Ticket findNextTicket(Predicate<Ticket> isRunnable) {
+    Ticket next = null;
+    long nextPositionNanos = Long.MAX_VALUE;
+    for (LevelQueue queue : activeQueues) {
+      if (queue.hasTickets() && queue.getPositionNanos() < nextPositionNanos) {
+        Ticket ticket = queue.findNextTicket(isRunnable);
+        if (ticket != null) {
+          next = ticket;
+          nextPositionNanos = queue.getPositionNanos();
+        }
+      }
     }
-    return ticket;
+    return next;
   }
 
-  /** Returns whether a runnable ticket goes before a driver of {@code priority}. */
-  boolean hasEarlierTicket(Priority priority, Predicate<Ticket> isRunnable) {
-    Ticket next = findNextTicket(isRunnable);
-    if (next == null) {
-      return false;
-    }
-    UserQueue user = next.priority().user();
-    return user.equals(priority.user())
-        ? user.precedes(next.priority(), priority)
-        : user.getPositionNanos() < priority.user().getPositionNanos();
+  /** Compares two drivers of one level. */
+  static boolean precedes(Priority first, Priority second) {
+    LevelQueue queue = first.getQueue();
+    return queue.equals(second.getQueue())
+        ? queue.precedes(first, second)
+        : queue.getPositionNanos() < second.getQueue().getPositionNanos();
   }
 
-  void chargeTime(UserQueue user, Priority.Level level, long cpuNanos, long busyNanos) {
-    user.expireCredit(dispatchedNanos - burstNanos);
-    user.chargeTime(level, cpuNanos, busyNanos);
+  void chargeTime(LevelQueue queue, long busyNanos) {
+    queue.expireCredit(dispatchedNanos - burstNanos);
+    queue.addServedTime(busyNanos);
     virtualNanos +=
         Math.clamp(dispatchedNanos + burstNanos - virtualNanos, 0, busyNanos / MAX_REFILL_DIVISOR);
   }
 
   int getActiveUserCount() {
-    return activeUsers.size();
+    return activeQueues.size();
+  }
+
+  int getTaskCount() {
+    return taskCount;
   }
 
   /** Returns the task count of the user that has the most. */
   int findMaxTaskCount() {
-    return activeUsers.stream().mapToInt(UserQueue::getTaskCount).max().orElse(0);
+    return activeQueues.stream().mapToInt(LevelQueue::getTaskCount).max().orElse(0);
   }
 
-  /** The ticket of a step that was replaced can outlive its task. */
-  private void removeIfIdle(UserQueue user) {
-    if (user.getTaskCount() == 0 && !user.hasTickets()) {
-      activeUsers.remove(user);
-    }
+  int getIoWaiterCount() {
+    return ioWaiterCount;
   }
 
-  private @Nullable Ticket findNextTicket(Predicate<Ticket> isRunnable) {
-    Ticket next = null;
-    long nextPositionNanos = Long.MAX_VALUE;
-    for (UserQueue user : activeUsers) {
-      if (user.hasTickets() && user.getPositionNanos() < nextPositionNanos) {
-        Ticket ticket = user.findNextTicket(isRunnable);
-        if (ticket != null) {
-          next = ticket;
-          nextPositionNanos = user.getPositionNanos();
-        }
-      }
+  void addIoWaiters(LevelQueue queue, int count) {
+    ioWaiterCount += count;
+    queue.addIoWaiters(count);
+  }
+
+  int getPermitCount() {
+    return permitCount;
+  }
+
+  void addPermits(LevelQueue queue, int count) {
+    permitCount += count;
+    queue.addPermits(count);
+  }
+
+  /** A ticket can outlive its task, and that of a step in a pass can be of another level. */
+  private void updateActivity(LevelQueue queue) {
+    if (queue.getTaskCount() == 0 && !queue.hasTickets()) {
+      activeQueues.remove(queue);
+    } else if (activeQueues.add(queue)) {
+      // The increment keeps activations in order while the virtual time does not advance.
+      queue.activate(++virtualNanos);
+      queue.expireCredit(virtualNanos - burstNanos);
     }
-    return next;
   }
 }

@@ -32,17 +32,48 @@ final class LevelQueue {
   private int taskCount;
   private int ioWaiterCount;
   private int permitCount;
+  private int ticketCount;
+
+  /** The virtual time of {@link FairQueue} at which this queue last became active. */
+  private long activationNanos;
+
+  /** The virtual time up to which this queue has been served. */
+  private long servedNanos = Long.MIN_VALUE;
 
   LevelQueue(int coreCount) {
     passingShare = new CpuShare(coreCount);
   }
 
+  /** Returns the virtual time by which the users of a level are ordered. */
+  long getPositionNanos() {
+    return Math.max(activationNanos, servedNanos);
+  }
+
+  void activate(long virtualNanos) {
+    activationNanos = virtualNanos;
+  }
+
+  /** Drops the service that the user did not take before the virtual time {@code minNanos}. */
+  void expireCredit(long minNanos) {
+    servedNanos = Math.max(servedNanos, minNanos);
+  }
+
+  void addServedTime(long busyNanos) {
+    servedNanos += busyNanos;
+  }
+
+  boolean hasTickets() {
+    return ticketCount > 0;
+  }
+
   void addTicket(Ticket ticket) {
+    ticketCount++;
     deadlineOrder.getTickets(ticket.kind()).add(ticket);
     sizeOrder.getTickets(ticket.kind()).add(ticket);
   }
 
   void removeTicket(Ticket ticket) {
+    ticketCount--;
     deadlineOrder.getTickets(ticket.kind()).remove(ticket);
     sizeOrder.getTickets(ticket.kind()).remove(ticket);
   }

@@ -8,9 +8,9 @@ package io.loglake.query.worker;
  *     deadline, see {@link LevelQueue}
  */
 record Priority(UserQueue user, Level level, long deadlineNanos, int sizeClass) {
-  /** The queues between which {@link UserQueue} divides the share of a user. */
+  /** The queues between which {@link LimitedShare} divides the cores. */
   enum Level {
-    /** The tasks of sessions whose scans have been ordinary, until they exceed their CPU budget. */
+    /** The tasks of {@link CostClass#ORDINARY} queries, until they exceed their CPU budget. */
     REGULAR,
     LIMITED
   }

@@ -69,7 +69,7 @@ public final class Protocol {
    * @param rowsPerShard the estimated rows of a shard in the scanned time range; 0 for a lookup
    * @param deadlineMillis the time until the query is due, which orders tasks without comparing
    *     clocks; negative if it is overdue
-   * @param costClass that of the session, which sets the CPU budget
+   * @param costClass that of the query, which sets the level and the CPU budget
    * @param maxMemoryBytes the user's limit for the query on one node
    * @param maxInlineBytes the largest encoded output that the reply may carry
    * @param isStreamed whether the consumer reads the output once, while the task produces it
@@ -86,7 +86,7 @@ public final class Protocol {
       List<TaskInput> inputs,
       long rowsPerShard,
       long deadlineMillis,
-      CostHistory.CostClass costClass,
+      CostClass costClass,
       long timeoutMillis,
       long maxMemoryBytes,
       int maxInlineBytes,
@@ -159,7 +159,6 @@ public final class Protocol {
    * @param warmStandbyIds the {@link Shard#getId ids} of the standby shards that the node has in
    *     memory
    * @param durationNanos the time from the arrival of the request to this reply
-   * @param excessNanos see {@link QueryAccount#getExcessNanos}
    * @param times those of the task until its output was readable; zero from a combiner
    * @param group present in the reply of a combiner
    */
@@ -170,7 +169,6 @@ public final class Protocol {
       WorkerLoad load,
       Set<Long> warmStandbyIds,
       long durationNanos,
-      long excessNanos,
       TaskTimes times,
       @Nullable GroupReport group) {}
 

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
 
@@ -29,7 +28,6 @@ public final class QueryAccount implements QueryContext, Spiller, AutoCloseable 
   private final AtomicLongArray counts = new AtomicLongArray(Counter.values().length);
   private final CompletableFuture<LogLakeException> cancellation = new CompletableFuture<>();
 
-  private final AtomicLong excessNanos = new AtomicLong();
   private final TaskTimer timer = new TaskTimer(System::nanoTime);
 
   private long reservedBytes;
@@ -150,17 +148,6 @@ public final class QueryAccount implements QueryContext, Spiller, AutoCloseable 
 
   public long getCount(Counter counter) {
     return counts.get(counter.ordinal());
-  }
-
-  public void addExcessNanos(long taskExcessNanos) {
-    excessNanos.addAndGet(taskExcessNanos);
-  }
-
-  /**
-   * Returns the CPU time by which the tasks were costly for their rows; negative if they were not.
-   */
-  public long getExcessNanos() {
-    return excessNanos.get();
   }
 
   /** Returns all counters in the order of {@link Counter}. */

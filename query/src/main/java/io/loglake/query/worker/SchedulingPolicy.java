@@ -8,28 +8,19 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Gives the tasks of a worker their {@link Priority}. Those of costly or new sessions, and those
- * over their CPU budget, are limited to a part of their user's share. Lookups have cores of their
+ * Gives the tasks of a worker their {@link Priority}. Those of costly or uncached queries, and
+ * those over their CPU budget, are limited to a share of the cores. Lookups have cores of their
  * own.
  */
 final class SchedulingPolicy {
   static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_SUSPENDED_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  /** Scans are costly above this multiple of the ordinary cost of their rows. */
-  private static final double COSTLY_FACTOR = 1.75;
-
-  /**
-   * A task counts with at most this multiple, so that one cache miss does not mark its session for
-   * long.
-   */
-  private static final double MAX_COUNTED_FACTOR = 10;
-
   private static final long MIN_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /**
-   * Applies to lookups, to the second level of ordinary sessions, and while the node has no
-   * reliable cost estimates.
+   * Applies to lookups, to the second level of ordinary queries, and while the node has no reliable
+   * cost estimates.
    */
   private static final long DEFAULT_BUDGET_NANOS_PER_CORE = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -38,7 +29,7 @@ final class SchedulingPolicy {
   /** The budget of a level, as a multiple of the ordinary cost of the task's rows. */
   private static final double BUDGET_FACTOR = 1.5;
 
-  private static final double ORDINARY_SESSION_BUDGET_FACTOR = 5;
+  private static final double ORDINARY_BUDGET_FACTOR = 5;
 
   /** The least budget, as a multiple of the mean cost of a task. */
   private static final int BUDGET_TASK_FACTOR = 6;
@@ -85,15 +76,12 @@ final class SchedulingPolicy {
   private volatile long lastProgressNanos;
   private volatile long warmUpEndNanos;
 
-  /** Whether a task of an ordinary session has arrived outside a warm-up. */
-  private volatile boolean hasServedWarm;
-
   /** Until this time the node counts as busy with regular tasks. */
   private volatile long contentionEndNanos;
 
   /**
    * While the node {@code isLoading} shards, costs are mostly index builds and say nothing about a
-   * session.
+   * query.
    */
   SchedulingPolicy(
       int coreCount,
@@ -109,8 +97,9 @@ final class SchedulingPolicy {
     starvation = new StarvationDetector(coreCount, clock, processCpuClock);
     contentionEndNanos = clock.getAsLong();
     warmUpEndNanos = contentionEndNanos;
-    scanScheduler = new CpuScheduler(coreCount, MAX_SUSPENDED_BYTES, scanThreads);
-    lookupScheduler = new CpuScheduler(Math.max(2, coreCount), MAX_SUSPENDED_BYTES, lookupThreads);
+    scanScheduler = new CpuScheduler(coreCount, MAX_SUSPENDED_BYTES, scanThreads, clock);
+    lookupScheduler =
+        new CpuScheduler(Math.max(2, coreCount), MAX_SUSPENDED_BYTES, lookupThreads, clock);
   }
 
   int getCoreCount() {
@@ -147,11 +136,7 @@ final class SchedulingPolicy {
    * Registers a task. {@code rowCount} estimates the rows that it scans, and is 0 if it is no scan.
    */
   TaskSchedule openSchedule(
-      String userName,
-      long deadlineNanos,
-      long rowCount,
-      boolean isLookup,
-      CostHistory.CostClass costClass) {
+      String userName, long deadlineNanos, long rowCount, boolean isLookup, CostClass costClass) {
     taskCount.incrementAndGet();
     if (rowCount > 0 && queuedRowCount.getAndAdd(rowCount) == 0) {
       lastProgressNanos = clock.getAsLong();
@@ -159,12 +144,10 @@ final class SchedulingPolicy {
     if (regularScanCount.get() > coreCount) {
       contentionEndNanos = clock.getAsLong() + CONTENTION_NANOS;
     }
-    if (!isLookup && costClass == CostHistory.CostClass.ORDINARY && !isWarmingUp()) {
-      hasServedWarm = true;
-    }
     TaskSchedule schedule =
-        new TaskSchedule(userName, deadlineNanos, rowCount, isLookup, costClass);
-    if (costClass == CostHistory.CostClass.COSTLY) {
+        new TaskSchedule(
+            userName, deadlineNanos, rowCount, isLookup, isLookup ? CostClass.ORDINARY : costClass);
+    if (costClass == CostClass.COSTLY) {
       schedule.leaveBacklog();
     }
     return schedule;
@@ -183,17 +166,13 @@ final class SchedulingPolicy {
   }
 
   /** Returns the CPU time that a task may use in one level. */
-  private long computeBudgetNanos(
-      long rowCount, boolean usesDefault, CostHistory.CostClass costClass) {
+  private long computeBudgetNanos(long rowCount, boolean usesDefault, CostClass costClass) {
     if (usesDefault
         || !costs.hasEnoughSamples()
-        || (isWarmingUp() && costClass != CostHistory.CostClass.COSTLY)) {
+        || (isWarmingUp() && costClass == CostClass.ORDINARY)) {
       return DEFAULT_BUDGET_NANOS_PER_CORE * coreCount;
     }
-    double factor =
-        costClass == CostHistory.CostClass.ORDINARY
-            ? ORDINARY_SESSION_BUDGET_FACTOR
-            : BUDGET_FACTOR;
+    double factor = costClass == CostClass.ORDINARY ? ORDINARY_BUDGET_FACTOR : BUDGET_FACTOR;
     double budgetNanos =
         Math.max(
             factor * costs.estimateOrdinaryNanos(rowCount),
@@ -204,7 +183,7 @@ final class SchedulingPolicy {
   /** The position of one task in the order. Thread-safe. */
   final class TaskSchedule implements AutoCloseable {
     private final boolean isLookup;
-    private final CostHistory.CostClass costClass;
+    private final CostClass costClass;
     private final long deadlineNanos;
     private final long rowCount;
     private final long minCpuNanos;
@@ -216,24 +195,16 @@ final class SchedulingPolicy {
     private long usedCpuNanos;
 
     private TaskSchedule(
-        String userName,
-        long deadlineNanos,
-        long rowCount,
-        boolean isLookup,
-        CostHistory.CostClass costClass) {
+        String userName, long deadlineNanos, long rowCount, boolean isLookup, CostClass costClass) {
       this.isLookup = isLookup;
       this.costClass = costClass;
       this.deadlineNanos = deadlineNanos;
       this.rowCount = rowCount;
-      // Only in a cold start are new sessions the main load.
-      boolean isRegular =
-          costClass == CostHistory.CostClass.ORDINARY
-              || (costClass == CostHistory.CostClass.UNKNOWN && !hasServedWarm && isWarmingUp());
       minCpuNanos = (long) (MIN_COST_SHARE * rowCount * costs.getCpuNanosPerRow());
       priority =
           createPriority(
               getScheduler().getUser(userName),
-              isRegular ? Priority.Level.REGULAR : Priority.Level.LIMITED,
+              costClass == CostClass.ORDINARY ? Priority.Level.REGULAR : Priority.Level.LIMITED,
               deadlineNanos);
       countTask(priority, 1);
     }
@@ -248,7 +219,7 @@ final class SchedulingPolicy {
 
     /** See {@link io.loglake.engine.memory.QueryContext#isCostly}. */
     boolean isCostly() {
-      return costClass == CostHistory.CostClass.COSTLY && isContended();
+      return costClass == CostClass.COSTLY && isContended();
     }
 
     /** Returns the deadline of the task's query. */
@@ -258,17 +229,6 @@ final class SchedulingPolicy {
 
     Priority getPriority() {
       return priority;
-    }
-
-    /** See {@link QueryAccount#getExcessNanos}. */
-    synchronized long computeExcessNanos() {
-      if (isLookup || isWarmingUp()) {
-        return 0;
-      }
-      double ordinaryNanos = costs.estimateOrdinaryNanos(rowCount);
-      return (long)
-          (Math.min((double) usedCpuNanos, MAX_COUNTED_FACTOR * ordinaryNanos)
-              - COSTLY_FACTOR * ordinaryNanos);
     }
 
     /**
@@ -302,11 +262,11 @@ final class SchedulingPolicy {
 
     /**
      * A pass waits for all of its members. So a user with few tasks stays out of the passes of one
-     * with many, and new or costly sessions out of those of regular tasks.
+     * with many, and limited queries out of those of regular tasks.
      */
     boolean canJoinPasses() {
       boolean wouldDelayRegularTasks =
-          costClass != CostHistory.CostClass.ORDINARY
+          costClass != CostClass.ORDINARY
               && priority.level() == Priority.Level.LIMITED
               && isContended();
       return !wouldDelayRegularTasks && !getScheduler().isMinorUser(priority.user());
@@ -321,8 +281,8 @@ final class SchedulingPolicy {
     private void updatePriority() {
       Priority previous = priority;
       boolean isRegular = previous.level() == Priority.Level.REGULAR;
-      // Among the long tasks, an outlier of an ordinary session could wait for minutes.
-      boolean isOutlier = !isRegular && costClass == CostHistory.CostClass.ORDINARY;
+      // Among the long tasks, an outlier of an ordinary query could wait for minutes.
+      boolean isOutlier = !isRegular && costClass == CostClass.ORDINARY;
       if (!isLong
           && usedCpuNanos - levelStartCpuNanos
               <= computeBudgetNanos(rowCount, isLookup || isOutlier, costClass)) {
@@ -357,6 +317,10 @@ final class SchedulingPolicy {
 
     private void countTask(Priority countedPriority, int count) {
       getScheduler().addTasks(countedPriority, count);
+      // A backlog of scans of old rows must not take time from the others.
+      if (countedPriority.level() == Priority.Level.LIMITED && costClass != CostClass.UNCACHED) {
+        getScheduler().addCostlyTasks(countedPriority.user(), count);
+      }
       (countedPriority.level() == Priority.Level.REGULAR ? regularScanCount : limitedScanCount)
           .addAndGet(isLookup ? 0 : count);
     }
@@ -384,8 +348,8 @@ final class SchedulingPolicy {
     public synchronized void close() {
       taskCount.decrementAndGet();
       countTask(priority, -1);
-      if (costClass == CostHistory.CostClass.COSTLY && rowCount > 0) {
-        // If most sessions are costly, their cost becomes the ordinary one.
+      if (costClass == CostClass.COSTLY && rowCount > 0) {
+        // If most queries are costly, their cost becomes the ordinary one.
         costs.updateOrdinaryCost(rowCount, usedCpuNanos);
       }
       recordCost();

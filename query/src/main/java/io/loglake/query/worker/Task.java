@@ -346,7 +346,7 @@ final class Task implements AutoCloseable {
     public void finishTask() {
       Driver driver = takeDriver(work, null);
       runAction(driver.context(), 0, () -> finishOutput(driver));
-      account.addExcessNanos(work.schedule().computeExcessNanos());
+
       work.schedule().close();
       work.joinTables().close();
       work.snapshot().close();

@@ -173,6 +173,11 @@ public final class Worker implements AutoCloseable {
     return request.isLookup() ? driverThreads : requestThreads;
   }
 
+  /** See {@link ScanService#findFirstCachedMillis}. */
+  public long findFirstCachedMillis() {
+    return resources.scans().findFirstCachedMillis();
+  }
+
   public long estimateBacklogNanos() {
     return measureLoad().backlogNanos();
   }
@@ -265,7 +270,6 @@ public final class Worker implements AutoCloseable {
             measureLoad(),
             ownership.getWarmStandbyIds(request.tableId()),
             System.nanoTime() - arrivalNanos,
-            account.getExcessNanos(),
             times,
             group),
         output.encodeFrames());
@@ -284,7 +288,6 @@ public final class Worker implements AutoCloseable {
             measureLoad(),
             ownership.getWarmStandbyIds(request.tableId()),
             System.nanoTime() - arrivalNanos,
-            account.getExcessNanos(),
             TaskTimes.ZERO,
             null),
         List.of());

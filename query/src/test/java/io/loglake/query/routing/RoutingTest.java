@@ -271,7 +271,7 @@ class RoutingTest {
         nodeId,
         TABLE_ID,
         new Protocol.TaskResponse(
-            null, List.of(), List.of(), load, warmIds, SECOND_NANOS, 0, TaskTimes.ZERO, null),
+            null, List.of(), List.of(), load, warmIds, SECOND_NANOS, TaskTimes.ZERO, null),
         SECOND_NANOS + roundTripNanos);
   }
 

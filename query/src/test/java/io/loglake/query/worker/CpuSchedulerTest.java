@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -21,7 +22,7 @@ class CpuSchedulerTest {
   @Test
   void runsTheEarliestDeadlineFirstWhileADriverWaitsForIo() throws InterruptedException {
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      CpuScheduler scheduler = new CpuScheduler(1, 0, threads);
+      CpuScheduler scheduler = new CpuScheduler(1, 0, threads, () -> 0);
       Priority priority = addTask(scheduler, "user");
       Semaphore isQueued = new Semaphore(0);
       Semaphore isIoDone = new Semaphore(0);
@@ -53,7 +54,7 @@ class CpuSchedulerTest {
 
   @Test
   void startsTheDriversOfOtherUsersWhileOneHasAllIoWaiters() {
-    CpuScheduler scheduler = new CpuScheduler(1, 0, Runnable::run);
+    CpuScheduler scheduler = new CpuScheduler(1, 0, Runnable::run, () -> 0);
     Priority batch = addTask(scheduler, "batch");
     scheduler.addIoWaiters(batch, 16);
 
@@ -66,7 +67,7 @@ class CpuSchedulerTest {
   @Test
   void delaysAUserByTheCpuTimeOfItsLoads() {
     Queue<Runnable> threads = new ArrayDeque<>();
-    CpuScheduler scheduler = new CpuScheduler(1, 0, threads::add);
+    CpuScheduler scheduler = new CpuScheduler(1, 0, threads::add, () -> 0);
     Priority batch = addTask(scheduler, "batch");
     scheduler.submit(batch, () -> scheduler.chargeTime(batch, 1_000_000_000, 1_000_000_000));
     scheduler.submit(batch, () -> events.add("batch"));
@@ -80,7 +81,7 @@ class CpuSchedulerTest {
   @Test
   void boundsThePermitsOfAUserAndStillGrantsOneToAnother() throws InterruptedException {
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      CpuScheduler scheduler = new CpuScheduler(1, 0, threads);
+      CpuScheduler scheduler = new CpuScheduler(1, 0, threads, () -> 0);
       Priority batch = addTask(scheduler, "batch");
       CountDownLatch isFinished = new CountDownLatch(1);
       Runnable analystDriver =
@@ -106,6 +107,28 @@ class CpuSchedulerTest {
     }
 
     assertThat(events).containsExactly("batch", "batch", "analyst", "batch");
+  }
+
+  @Test
+  void leavesACoreToARegularLoadUntilItEndsOrStalls() {
+    AtomicLong nowNanos = new AtomicLong();
+    CpuScheduler scheduler = new CpuScheduler(1, 0, Runnable::run, nowNanos::get);
+    Priority regular = addTask(scheduler, "analyst");
+    Priority limited = new Priority(scheduler.getUser("batch"), Priority.Level.LIMITED, 0, 0);
+    scheduler.addTasks(limited, 1);
+    scheduler.chargeTime(limited, 1_000_000_000, 1_000_000_000);
+    Runnable finishLoad = scheduler.startLoad(regular);
+
+    scheduler.submit(limited, () -> events.add("first"));
+    assertThat(events).isEmpty();
+
+    finishLoad.run();
+    assertThat(events).containsExactly("first");
+
+    var _ = scheduler.startLoad(regular);
+    nowNanos.set(TimeUnit.SECONDS.toNanos(3));
+    scheduler.submit(limited, () -> events.add("second"));
+    assertThat(events).containsExactly("first", "second");
   }
 
   private static Priority addTask(CpuScheduler scheduler, String userName) {

@@ -29,7 +29,7 @@ class DriverContextTest {
           new SchedulingPolicy(1, threads, threads, () -> false, System::nanoTime, () -> 0);
       for (int index = 0; index < DRIVER_COUNT; index++) {
         SchedulingPolicy.TaskSchedule schedule =
-            policy.openSchedule("user", System.nanoTime(), 0, false, CostHistory.CostClass.UNKNOWN);
+            policy.openSchedule("user", System.nanoTime(), 0, false, CostClass.ORDINARY);
         DriverContext context =
             new DriverContext(new QueryAccount(new MemoryPool(0, 0)), schedule, 0, false);
         schedule.getScheduler().submit(schedule.getPriority(), () -> runDriver(context));
@@ -48,7 +48,7 @@ class DriverContextTest {
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       SchedulingPolicy.TaskSchedule schedule =
           new SchedulingPolicy(1, threads, threads, () -> false, System::nanoTime, () -> 0)
-              .openSchedule("user", System.nanoTime(), 0, false, CostHistory.CostClass.UNKNOWN);
+              .openSchedule("user", System.nanoTime(), 0, false, CostClass.ORDINARY);
       DriverContext context =
           new DriverContext(
               new QueryAccount(

@@ -121,7 +121,7 @@ class HungSpillDiskTest {
         List.of(),
         0,
         0,
-        CostHistory.CostClass.UNKNOWN,
+        CostClass.ORDINARY,
         60_000,
         1 << 20,
         0,

@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.loglake.query.worker.SchedulingSimulation.Clients;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,7 +24,9 @@ class SchedulingPolicyTest {
   void limitsTheDelayThatExpensiveScansCause(int maxCostFactor) {
     SchedulingSimulation mixed = new SchedulingSimulation();
     Clients regular = mixed.addPeakClients(_ -> "user");
-    Clients expensive = mixed.addClients("user", 30, () -> mixed.drawLogUniform(3, maxCostFactor));
+    Clients expensive =
+        mixed.addClients(
+            "user", 30, CostClass.COSTLY, () -> mixed.drawLogUniform(3, maxCostFactor));
     mixed.runClients();
 
     assertThat(PEAK_P99_SECONDS).isLessThan(2.8);
@@ -38,7 +41,8 @@ class SchedulingPolicyTest {
     SchedulingSimulation simulation = new SchedulingSimulation();
     Clients regular = simulation.addPeakClients(_ -> "user");
     Clients heavy =
-        simulation.addClients("batch", connectionCount, () -> simulation.drawLogUniform(10, 100));
+        simulation.addClients(
+            "batch", connectionCount, CostClass.COSTLY, () -> simulation.drawLogUniform(10, 100));
     simulation.runClients();
 
     assertThat(regular.computePercentile(99)).isLessThan(1.25 * PEAK_P99_SECONDS);
@@ -48,8 +52,8 @@ class SchedulingPolicyTest {
   @Test
   void givesEqualSharesToOrdinaryUsersWhateverTheirConnections() {
     SchedulingSimulation simulation = new SchedulingSimulation();
-    simulation.addClients("many", 300, () -> 1);
-    Clients few = simulation.addClients("few", 2, () -> 1);
+    simulation.addClients("many", 300, CostClass.ORDINARY, () -> 1);
+    Clients few = simulation.addClients("few", 2, CostClass.ORDINARY, () -> 1);
     simulation.runClients();
 
     assertThat(few.getCpuShare()).isBetween(0.49, 0.51);
@@ -66,11 +70,17 @@ class SchedulingPolicyTest {
 
   /** Most scans are heavy, so their cost is the ordinary one. */
   @ParameterizedTest
-  @CsvSource({"batch, 2", "analyst, 0.05"})
-  void letsShortScansPassHeavyOnesOfAnyUser(String userName, double maxSeconds) {
+  @CsvSource({
+    "batch, 2, ORDINARY",
+    "analyst, 0.05, ORDINARY",
+    "batch, 2, COSTLY",
+    "analyst, 0.05, COSTLY"
+  })
+  void letsShortScansPassHeavyOnesOfAnyUser(
+      String userName, double maxSeconds, CostClass costClass) {
     SchedulingSimulation simulation = new SchedulingSimulation();
-    Clients heavy = simulation.addClients("batch", 50, () -> 150);
-    Clients reports = simulation.addOpenLoop(userName, Duration.ofSeconds(5), () -> 0.5);
+    Clients heavy = simulation.addClients("batch", 50, costClass, () -> 150);
+    Clients reports = simulation.addOpenLoop(userName, Duration.ofSeconds(5), costClass, () -> 0.5);
     simulation.runClients();
 
     assertThat(heavy.computePercentile(99)).isGreaterThan(50);
@@ -78,26 +88,17 @@ class SchedulingPolicyTest {
   }
 
   @Test
-  void keepsNewSessionsAndMinorUsersOutOfThePassesOfABusyUser() {
+  void keepsCostlyQueriesAndMinorUsersOutOfThePassesOfABusyUser() {
     SchedulingPolicy policy =
         new SchedulingPolicy(1, Runnable::run, Runnable::run, () -> false, () -> 0, () -> 0);
     for (int index = 0; index < 8; index++) {
-      assertThat(
-              policy
-                  .openSchedule("user", 0, 10, false, CostHistory.CostClass.ORDINARY)
-                  .canJoinPasses())
+      assertThat(policy.openSchedule("user", 0, 10, false, CostClass.ORDINARY).canJoinPasses())
           .isTrue();
     }
 
-    assertThat(
-            policy
-                .openSchedule("user", 0, 10, false, CostHistory.CostClass.UNKNOWN)
-                .canJoinPasses())
+    assertThat(policy.openSchedule("user", 0, 10, false, CostClass.COSTLY).canJoinPasses())
         .isFalse();
-    assertThat(
-            policy
-                .openSchedule("other", 0, 10, false, CostHistory.CostClass.ORDINARY)
-                .canJoinPasses())
+    assertThat(policy.openSchedule("other", 0, 10, false, CostClass.ORDINARY).canJoinPasses())
         .isFalse();
   }
 
@@ -110,22 +111,18 @@ class SchedulingPolicyTest {
 
   /** Their first scans load columns, in steps that cannot be preempted. */
   @Test
-  void limitsTheDelayWhileExpensiveSessionsAreNew() {
+  void limitsTheDelayFromTheFirstCostlyScan() {
     AtomicLong nowNanos = new AtomicLong();
     Queue<Runnable> threads = new ArrayDeque<>();
     SchedulingPolicy policy =
         new SchedulingPolicy(1, threads::add, threads::add, () -> false, nowNanos::get, () -> 0);
     AtomicLong lastRegularNanos = new AtomicLong();
     for (int index = 0; index < 330; index++) {
-      boolean isNew = index < 30;
-      long costNanos = TimeUnit.MILLISECONDS.toNanos(isNew ? 400 : 10);
+      boolean isCostly = index < 30;
+      long costNanos = TimeUnit.MILLISECONDS.toNanos(isCostly ? 400 : 10);
       SchedulingPolicy.TaskSchedule schedule =
           policy.openSchedule(
-              "user",
-              index,
-              1000,
-              false,
-              isNew ? CostHistory.CostClass.UNKNOWN : CostHistory.CostClass.ORDINARY);
+              "user", index, 1000, false, isCostly ? CostClass.COSTLY : CostClass.ORDINARY);
       schedule
           .getScheduler()
           .submit(
@@ -134,7 +131,7 @@ class SchedulingPolicyTest {
                 nowNanos.addAndGet(costNanos);
                 schedule.chargeSlice(costNanos, costNanos);
                 schedule.close();
-                if (!isNew) {
+                if (!isCostly) {
                   lastRegularNanos.set(nowNanos.get());
                 }
               });
@@ -167,36 +164,28 @@ class SchedulingPolicyTest {
   }
 
   @Test
-  void limitsNoNewSessionUntilTheNodeHasWarmedUp() {
-    AtomicLong nowNanos = new AtomicLong();
+  void limitsQueriesByTheirClassWhileTheNodeLoadsItsShards() {
     SchedulingPolicy policy =
-        new SchedulingPolicy(
-            1, Runnable::run, Runnable::run, () -> nowNanos.get() == 0, nowNanos::get, () -> 0);
+        new SchedulingPolicy(1, Runnable::run, Runnable::run, () -> true, () -> 0, () -> 0);
 
     assertThat(
-            LongStream.of(0, 20, 30)
-                .mapToObj(
-                    seconds -> {
-                      nowNanos.set(TimeUnit.SECONDS.toNanos(seconds));
-                      return policy
-                          .openSchedule("user", 0, 10, false, CostHistory.CostClass.UNKNOWN)
-                          .getPriority()
-                          .level();
-                    }))
-        .containsExactly(Priority.Level.REGULAR, Priority.Level.REGULAR, Priority.Level.LIMITED);
+            Stream.of(CostClass.ORDINARY, CostClass.COSTLY, CostClass.UNCACHED)
+                .map(
+                    costClass ->
+                        policy.openSchedule("user", 0, 10, false, costClass).getPriority().level()))
+        .containsExactly(Priority.Level.REGULAR, Priority.Level.LIMITED, Priority.Level.LIMITED);
   }
 
   @Test
-  void ordersAnOutlierOfAnOrdinarySessionBeforeOlderCostlyScans() {
+  void ordersAnOutlierOfAnOrdinaryQueryBeforeOlderCostlyScans() {
     SchedulingPolicy policy =
         new SchedulingPolicy(1, Runnable::run, Runnable::run, () -> false, () -> 0, () -> 0);
     Priority costly =
         policy
-            .openSchedule(
-                "user", -TimeUnit.MINUTES.toNanos(1), 10, false, CostHistory.CostClass.COSTLY)
+            .openSchedule("user", -TimeUnit.MINUTES.toNanos(1), 10, false, CostClass.COSTLY)
             .getPriority();
     SchedulingPolicy.TaskSchedule outlier =
-        policy.openSchedule("user", 0, 10, false, CostHistory.CostClass.ORDINARY);
+        policy.openSchedule("user", 0, 10, false, CostClass.ORDINARY);
 
     outlier.chargeSlice(TimeUnit.SECONDS.toNanos(1), TimeUnit.SECONDS.toNanos(1));
 
@@ -205,19 +194,18 @@ class SchedulingPolicyTest {
   }
 
   @Test
-  void limitsNewSessionsWhileAWarmNodeLoadsFurtherShards() {
-    AtomicBoolean isLoading = new AtomicBoolean();
-    SchedulingPolicy policy =
-        new SchedulingPolicy(1, Runnable::run, Runnable::run, isLoading::get, () -> 0, () -> 0);
-    policy.openSchedule("user", 0, 10, false, CostHistory.CostClass.ORDINARY).close();
-    isLoading.set(true);
+  void servesDashboardsBesideABacklogOfOldScansOfTheSameUsers() {
+    SchedulingSimulation simulation = new SchedulingSimulation();
+    List<Clients> dashboards = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      simulation.addClients("user" + index, 2, CostClass.UNCACHED, () -> 30);
+      dashboards.add(
+          simulation.addOpenLoop(
+              "user" + index, Duration.ofMillis(2000 + index), CostClass.ORDINARY, () -> 1));
+    }
+    simulation.runClients();
 
-    assertThat(
-            policy
-                .openSchedule("user", 0, 10, false, CostHistory.CostClass.UNKNOWN)
-                .getPriority()
-                .level())
-        .isEqualTo(Priority.Level.LIMITED);
+    assertThat(dashboards).allMatch(clients -> clients.computePercentile(99) < 1);
   }
 
   @Test
@@ -226,12 +214,12 @@ class SchedulingPolicyTest {
     SchedulingPolicy policy =
         new SchedulingPolicy(2, Runnable::run, Runnable::run, () -> false, nowNanos::get, () -> 0);
     try (SchedulingPolicy.TaskSchedule finished =
-        policy.openSchedule("user", 0, 10, false, CostHistory.CostClass.ORDINARY)) {
+        policy.openSchedule("user", 0, 10, false, CostClass.ORDINARY)) {
       finished.chargeSlice(1000, 2000);
     }
     SchedulingPolicy.TaskSchedule queued =
-        policy.openSchedule("user", 0, 30, false, CostHistory.CostClass.ORDINARY);
-    policy.openSchedule("user", 0, 50, false, CostHistory.CostClass.ORDINARY).leaveBacklog();
+        policy.openSchedule("user", 0, 30, false, CostClass.ORDINARY);
+    policy.openSchedule("user", 0, 50, false, CostClass.ORDINARY).leaveBacklog();
     assertThat(policy.measureLoad(true).backlogNanos()).isEqualTo(3000);
 
     nowNanos.set(TimeUnit.SECONDS.toNanos(11));

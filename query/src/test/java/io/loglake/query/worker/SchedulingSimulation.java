@@ -47,7 +47,7 @@ final class SchedulingSimulation {
   }
 
   private record Session(
-      String userName, CostHistory costs, DoubleSupplier costFactor, Clients clients) {}
+      String userName, CostClass costClass, DoubleSupplier costFactor, Clients clients) {}
 
   Clients addPeakClients(IntFunction<String> getUserName) {
     return addPeakClients(
@@ -63,7 +63,7 @@ final class SchedulingSimulation {
       startLoop(
           new Session(
               getUserName.apply(index),
-              new CostHistory(),
+              CostClass.ORDINARY,
               () -> costFactor.apply(isFunnel, random),
               clients));
     }
@@ -71,19 +71,24 @@ final class SchedulingSimulation {
   }
 
   /** Adds closed-loop clients whose rows cost {@code costFactor} times those of the peak. */
-  Clients addClients(String userName, int count, DoubleSupplier costFactor) {
+  Clients addClients(String userName, int count, CostClass costClass, DoubleSupplier costFactor) {
     Clients clients = new Clients();
     for (int index = 0; index < count; index++) {
-      startLoop(new Session(userName, new CostHistory(), costFactor, clients));
+      startLoop(new Session(userName, costClass, costFactor, clients));
     }
     return clients;
   }
 
   /** Adds a scan every {@code interval}. Closed-loop clients must keep the core busy. */
-  Clients addOpenLoop(String userName, Duration interval, DoubleSupplier costFactor) {
-    Session session = new Session(userName, new CostHistory(), costFactor, new Clients());
+  Clients addOpenLoop(
+      String userName, Duration interval, CostClass costClass, DoubleSupplier costFactor) {
+    Session session = new Session(userName, costClass, costFactor, new Clients());
     for (long nanos = 0; nanos < END_NANOS; nanos += interval.toNanos()) {
-      arrivalsByNanos.put(nanos, () -> startScan(session, () -> {}));
+      long freeNanos = nanos;
+      while (arrivalsByNanos.containsKey(freeNanos)) {
+        freeNanos++;
+      }
+      arrivalsByNanos.put(freeNanos, () -> startScan(session, () -> {}));
     }
     return session.clients;
   }
@@ -106,14 +111,12 @@ final class SchedulingSimulation {
     long startNanos = nowNanos;
     long rowCount = (long) drawLogUniform(1000, 200_000);
     SchedulingPolicy.TaskSchedule schedule =
-        policy.openSchedule(
-            session.userName, startNanos, rowCount, false, session.costs.getCostClass());
+        policy.openSchedule(session.userName, startNanos, rowCount, false, session.costClass);
     submitSlice(
         schedule,
         session.clients,
         (long) (MEAN_COST_NANOS * session.costFactor.getAsDouble() * rowCount / MEAN_ROW_COUNT),
         () -> {
-          session.costs.recordScan(schedule.computeExcessNanos());
           if (startNanos > WARM_UP_NANOS) {
             session.clients.latencySeconds.add((nowNanos - startNanos) / 1e9);
           }

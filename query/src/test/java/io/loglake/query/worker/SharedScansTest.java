@@ -228,7 +228,7 @@ class SharedScansTest {
   private ShardQueue createIdleQueue() {
     return new ShardQueue(
         sharedScans,
-        policy.openSchedule("user", 0, 0, false, CostHistory.CostClass.ORDINARY),
+        policy.openSchedule("user", 0, 0, false, CostClass.ORDINARY),
         1,
         List.of(),
         1,
@@ -238,7 +238,7 @@ class SharedScansTest {
   /** Suspends the calling step until no other step can run. */
   private void runOtherTasks() {
     SchedulingPolicy.TaskSchedule schedule =
-        policy.openSchedule("user", 0, 0, false, CostHistory.CostClass.ORDINARY);
+        policy.openSchedule("user", 0, 0, false, CostClass.ORDINARY);
     schedule.getScheduler().releaseCore();
     runThreads();
     schedule.getScheduler().acquireCore(schedule.getPriority());
@@ -293,7 +293,7 @@ class SharedScansTest {
     ShardQueue queue =
         new ShardQueue(
             sharedScans,
-            policy.openSchedule("user", arrivalNanos++, 0, false, CostHistory.CostClass.ORDINARY),
+            policy.openSchedule("user", arrivalNanos++, 0, false, CostClass.ORDINARY),
             1,
             List.of(SHARDS.subList(0, 2), SHARDS.subList(2, 3)),
             1,

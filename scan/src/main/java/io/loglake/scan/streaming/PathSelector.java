@@ -3,8 +3,8 @@ package io.loglake.scan.streaming;
 import io.loglake.cache.ScanDemand;
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.column.TableCodecs;
-import io.loglake.cache.derived.DerivedColumns;
 import io.loglake.cache.shard.TableCache;
+import io.loglake.core.cost.CostModel;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -36,13 +36,6 @@ public final class PathSelector {
 
   /** A kernel may pin the blocks of a whole shard, which must leave memory for other scans. */
   private static final double MAX_PINNED_SHARE = 0.5;
-
-  /** The cost of a streamed row: its aggregation, and each kind of column that it reads. */
-  private static final int ROW_NANOS = 4;
-
-  private static final int COLUMN_NANOS = 3;
-  private static final int MAP_KEY_NANOS = 12;
-  private static final int WIDE_TEXT_NANOS = 60;
 
   private final StreamingPolicy policy;
   private final IdentityHashMap<PlanNode, Boolean> isStreamedByLeaf = new IdentityHashMap<>(2);
@@ -182,12 +175,9 @@ public final class PathSelector {
 
   /** A page has keys with rows of any time, so a time range prunes only whole files. */
   private static double estimateStreamingNanos(PageScan scan, TableCodecs.Generation codecs) {
-    int rowNanos = ROW_NANOS;
+    double rowNanos = CostModel.STREAMED_ROW_NANOS;
     for (Column column : scan.listReadColumns()) {
-      rowNanos +=
-          codecs.getCodec(column).isWide()
-              ? WIDE_TEXT_NANOS
-              : DerivedColumns.isDerived(column) ? MAP_KEY_NANOS : COLUMN_NANOS;
+      rowNanos += CostModel.getStreamingNanosPerRow(codecs.getCodec(column).getKind());
     }
     return rowNanos
         * scan.listSlices().stream()
