@@ -79,6 +79,12 @@ public interface DefinitionBatch {
   void requireNoAppends(long tableId, long snapshotId);
 
   /**
+   * As {@link #requireNoAppends}, but allows the statements that the local replica has and that
+   * added no file. Throws at once for any other that it has.
+   */
+  void requireNoNewRows(long tableId, long snapshotId);
+
+  /**
    * Throws {@code SERIALIZATION_FAILURE} if the local replica already violates a {@link
    * #requireUnchanged} or {@link #requireNoAppends} of this batch.
    */

@@ -27,7 +27,7 @@ class FreshnessTest {
     try (TestCluster cluster = TestCluster.start(TestCluster.SMALL);
         Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getStatus().kafka()))) {
       admin.createTopics(List.of(new NewTopic("events", 1, (short) 1))).all().get();
-      cluster.execute("CREATE TABLE events (id BIGINT)");
+      cluster.execute("CREATE TABLE events (id BIGINT) WITH (source = 'kafka')");
       long futureMillis = System.currentTimeMillis() + Duration.ofMinutes(30).toMillis();
       AtomicInteger recordCount = new AtomicInteger();
       // The bound of a record is unknown if it precedes the query node's first sample.

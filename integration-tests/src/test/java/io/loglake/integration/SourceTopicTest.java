@@ -51,6 +51,21 @@ class SourceTopicTest {
   }
 
   @Test
+  void givesATableWithoutOptionsNoTopic() throws SQLException {
+    createTopic("plain", Map.of());
+    cluster.execute("CREATE TABLE plain (id BIGINT); CREATE TABLE plain_other (id BIGINT)");
+    cluster.execute("CREATE TABLE plain_reader (id BIGINT) WITH (kafka_topic = 'plain')");
+    cluster.execute("INSERT INTO plain VALUES (1)");
+    cluster.produce("plain", List.of("{\"id\":2}"));
+    cluster.waitForRowCount("plain_reader", 1);
+
+    assertThat(Futures.await(kafka.listTopics().names())).doesNotContain("plain_other");
+    assertThat(cluster.queryRows("SELECT * FROM system.source_offsets WHERE table_name = 'plain'"))
+        .isEmpty();
+    assertThat(cluster.queryRows("TABLE plain")).containsExactly("1");
+  }
+
+  @Test
   void doesNotExpireByTheProducersClock() throws SQLException {
     createTopic("skewed", Map.of());
     cluster.execute("CREATE TABLE skewed (id BIGINT) WITH (retention = '3d')");
@@ -253,7 +268,7 @@ class SourceTopicTest {
   void refusesACompactedTopicByDefault() throws SQLException {
     createTopic("compacted", Map.of("cleanup.policy", "compact,delete"));
 
-    assertRefused("CREATE TABLE compacted (id BIGINT)", "cleanup.policy");
+    assertRefused("CREATE TABLE compacted (id BIGINT) WITH (source = 'kafka')", "cleanup.policy");
     cluster.execute("CREATE TABLE compacted (id BIGINT) WITH (kafka_allow_compacted = 'true')");
   }
 
@@ -261,7 +276,7 @@ class SourceTopicTest {
   void leavesNoTableWhenItsTopicCannotBeCreated() {
     createTopic("colliding.name", Map.of());
 
-    assertRefused("CREATE TABLE colliding_name (id BIGINT)", "collides");
+    assertRefused("CREATE TABLE colliding_name (id BIGINT) WITH (source = 'kafka')", "collides");
     assertRefused("SELECT * FROM colliding_name", "colliding_name");
   }
 

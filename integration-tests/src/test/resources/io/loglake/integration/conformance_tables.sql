@@ -21,7 +21,7 @@ FROM generate_series(1, 60) AS n;
 
 CREATE TABLE users (
   user_id BIGINT, name VARCHAR, country VARCHAR, signup_date DATE, level INTEGER, time TIMESTAMP(3)
-);
+) WITH (source = 'kafka');
 
 INSERT INTO users
 SELECT id::bigint, name, country, signup::date, level, signup::timestamp

@@ -93,7 +93,7 @@ final class ModificationPlanner {
   private TableWrite createTruncation(TableReference reference) {
     TableDefinition table = getTable(reference, Command.WritePrivilege.TRUNCATE);
     ReplayProgress.checkNotPending(environment.previewDefinitions(), table);
-    transaction.recordTruncation(table.tableId());
+    transaction.recordTruncation(table.tableId(), environment.getLatestSnapshot().getSnapshotId());
     return TableWrite.createTruncation(table);
   }
 
@@ -162,6 +162,7 @@ final class ModificationPlanner {
       TableDefinition table,
       List<Column> targets,
       Consumer<Consumer<Batch>> producer) {
+    transaction.recordInsertion(environment.getLatestSnapshot().getSnapshotId());
     try (var insertion =
         new StatementInsertion(changes, table, targets, environment.getStartTimeMillis())) {
       producer.accept(insertion::addRows);
@@ -314,6 +315,7 @@ final class ModificationPlanner {
           transaction.recordSkippedTarget(
               environment.getDefinitionSnapshot(), name.toCatalogName());
           changes.awaitBackup();
+          transaction.addNotice(SkipNotices.describeExisting("relation", name.name()));
           return new Outcome(getStatementName(create), List.of());
         }
         throw new LogLakeException(

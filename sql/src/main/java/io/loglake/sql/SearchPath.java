@@ -24,6 +24,7 @@ final class SearchPath implements NameResolver {
   private final CatalogReader catalog;
   private final Predicate<String> existsInSnapshot;
   private final List<String> schemaNames;
+  private final List<String> skipNotices = new ArrayList<>();
 
   SearchPath(Privileges privileges, String setting) {
     this(privileges, setting, _ -> false);
@@ -85,6 +86,23 @@ final class SearchPath implements NameResolver {
                     || existsInSnapshot.test(name.toCatalogName()))
         .findFirst()
         .or(() -> candidates.stream().findFirst());
+  }
+
+  @Override
+  public boolean mayExist(RelationName name) {
+    return catalog.findRelation(name.toCatalogName()).isPresent();
+  }
+
+  @Override
+  public void recordSkippedName(String kind, TableReference reference) {
+    skipNotices.add(
+        reference.schemaName() instanceof String schemaName && !isUsableSchema(schemaName)
+            ? SkipNotices.describeMissing("schema", schemaName)
+            : SkipNotices.describeMissing(kind, reference.name()));
+  }
+
+  List<String> getSkipNotices() {
+    return skipNotices;
   }
 
   @Override

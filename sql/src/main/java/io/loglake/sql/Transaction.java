@@ -52,6 +52,7 @@ final class Transaction {
 
   private final Set<Long> tableIdsReadBeforeTruncation = new HashSet<>();
   private ReadSet reads = new ReadSet();
+  private RemovalPreconditions removals = new RemovalPreconditions();
 
   /** The latest snapshot at the first write. A catalog restore after it prevents the commit. */
   private OptionalLong writeSnapshotId = OptionalLong.empty();
@@ -226,6 +227,7 @@ final class Transaction {
     parameters.beginTransaction(System.currentTimeMillis());
     modes.forEach((name, value) -> setParameter(name, value, true));
     isInBlock = true;
+    removals.recordBlock();
   }
 
   /** Executes COMMIT or ROLLBACK, and returns the command tag. */
@@ -277,6 +279,7 @@ final class Transaction {
       writeSnapshotId = OptionalLong.empty();
       firstSnapshot = null;
       reads = new ReadSet();
+      removals = new RemovalPreconditions();
       deletionSnapshotIdsByTableId.clear();
       changedTablesById.clear();
       tableIdsReadBeforeTruncation.clear();
@@ -289,8 +292,13 @@ final class Transaction {
   /** {@code parser} returns the statement called {@code tag}, with its names resolved. */
   void executeDefinition(String tag, Function<NameResolver, Command> parser) {
     checkWritable(tag);
+    // The last binding is against the definitions on which the statement takes effect.
+    List<String> skipNotices = new ArrayList<>();
     Function<DefinitionBatch, Optional<Command.Definition>> binder =
-        batch -> bindDefinition(batch, parser);
+        batch -> {
+          skipNotices.clear();
+          return bindDefinition(batch, parser, skipNotices);
+        };
     try (CatalogSnapshot latest = service.getCatalog().openLatestSnapshot()) {
       if (parameters.isInTransaction()) {
         addDefinition(latest, tag, binder);
@@ -308,18 +316,26 @@ final class Transaction {
                 });
       }
     }
+    notices.addAll(skipNotices);
   }
 
-  /** Returns nothing for DROP TABLE IF EXISTS in a missing schema. */
+  /** Returns nothing if IF EXISTS skips a statement whose name denotes no relation. */
   private Optional<Command.Definition> bindDefinition(
-      DefinitionBatch batch, Function<NameResolver, Command> parser) {
-    Privileges privileges = Privileges.readPrivileges(CatalogReader.of(batch), caller.user());
-    return switch (parser.apply(new SearchPath(privileges, parameters.getSearchPath()))) {
-      case Command.CreateView create ->
-          Optional.of(create.withSettings(parameters.getTimeZone(), parameters.getSearchPath()));
-      case Command.Definition definition -> Optional.of(definition);
-      default -> Optional.empty();
-    };
+      DefinitionBatch batch, Function<NameResolver, Command> parser, List<String> skipNotices) {
+    CatalogReader catalog = CatalogReader.of(batch);
+    var searchPath =
+        new SearchPath(
+            Privileges.readPrivileges(catalog, caller.user()), parameters.getSearchPath());
+    Command command = parser.apply(searchPath);
+    skipNotices.addAll(searchPath.getSkipNotices());
+    if (!(command instanceof Command.Definition definition)) {
+      return Optional.empty();
+    }
+    skipNotices.addAll(SkipNotices.listNotices(catalog, definition));
+    return Optional.of(
+        definition instanceof Command.CreateView create
+            ? create.withSettings(parameters.getTimeZone(), parameters.getSearchPath())
+            : definition);
   }
 
   private boolean isApplicable(
@@ -416,7 +432,19 @@ final class Transaction {
     reads.addSkippedTarget(snapshot, name);
   }
 
-  void recordTruncation(long tableId) {
+  void addNotice(String message) {
+    notices.add(message);
+  }
+
+  /** The statement's rows may come from any table that the transaction has read. */
+  void recordInsertion(long latestSnapshotId) {
+    removals.recordInsertion(reads.getTableIds(), latestSnapshotId);
+  }
+
+  void recordTruncation(long tableId, long latestSnapshotId) {
+    if (!changes.truncatesTable(tableId)) {
+      removals.recordTruncation(tableId, latestSnapshotId);
+    }
     if (reads.getTableIds().contains(tableId)) {
       tableIdsReadBeforeTruncation.add(tableId);
     }
@@ -583,6 +611,7 @@ final class Transaction {
       }
     }
     List<Long> existingTableIds = listReadTableIds(batch);
+    List<Long> copiedTableIds = removals.listCopiedTableIds(batch);
     Map<TableDefinition, Optional<TableDefinition>> latestWrittenTables =
         Maps.toMap(
             Maps.filterKeys(changedTablesById, changes::writesTable).values(),
@@ -602,6 +631,7 @@ final class Transaction {
       throw failure;
     }
     requireRemovedRowsRead(batch, existingTableIds, batch);
+    removals.addToBatch(batch, copiedTableIds, changes);
   }
 
   /** Above READ COMMITTED, returns the ids of the read tables that {@code batch} has. */

@@ -124,12 +124,7 @@ final class CommitValidator {
       return;
     }
     String tableName = table == null ? Long.toString(read.tableId()) : table.getDefinition().name();
-    List<TableUpdate> updates =
-        state.listSnapshotsAfter(read.snapshotId()).stream()
-            .flatMap(snapshot -> Stream.ofNullable(snapshot.commit()))
-            .flatMap(commit -> commit.updates().stream())
-            .filter(update -> update.tableId() == read.tableId())
-            .toList();
+    List<TableUpdate> updates = listUpdatesAfter(state, read.tableId(), read.snapshotId());
     if (read.snapshotId() < state.getHeader().firstStoredSnapshotId()
         || updates.stream().anyMatch(update -> update.operation().isStatement())) {
       throw new LogLakeException(
@@ -140,9 +135,42 @@ final class CommitValidator {
     if (read.excludesAppends() && updates.stream().anyMatch(CommitValidator::appendsFiles)) {
       throw new LogLakeException(
           ErrorCode.SERIALIZATION_FAILURE,
-          "TRUNCATE or DROP TABLE would remove records that were ingested after the transaction read the table; retry it, or use DELETE: table=%s, snapshotId=%d"
+          "TRUNCATE or DROP TABLE would remove records that were ingested after the transaction read or truncated the table; retry it, or use DELETE: table=%s, snapshotId=%d"
               .formatted(tableName, read.snapshotId()));
     }
+  }
+
+  /**
+   * Throws {@code SERIALIZATION_FAILURE} unless {@code state} shows that table {@code tableId} has
+   * gained no row after {@code snapshotId}. Returns the snapshot id up to which that is known.
+   */
+  static long checkNoNewRows(CatalogState state, long tableId, long snapshotId) {
+    TableState table = state.getLatestSnapshot().tables().get(tableId);
+    if (table == null || table.getVersion() <= snapshotId) {
+      return snapshotId;
+    }
+    // A DELETE adds the files that it rewrites, and the rows that its transaction inserts.
+    if (snapshotId < state.getHeader().firstStoredSnapshotId()
+        || listUpdatesAfter(state, tableId, snapshotId).stream()
+            .anyMatch(
+                update ->
+                    appendsFiles(update)
+                        || (update.operation().isStatement() && !update.addedFiles().isEmpty()))) {
+      throw new LogLakeException(
+          ErrorCode.SERIALIZATION_FAILURE,
+          "TRUNCATE or DROP TABLE would remove rows that were saved after the transaction copied or truncated the table; retry it, or use DELETE: table=%s, snapshotId=%d"
+              .formatted(table.getDefinition().name(), snapshotId));
+    }
+    return table.getVersion();
+  }
+
+  private static List<TableUpdate> listUpdatesAfter(
+      CatalogState state, long tableId, long snapshotId) {
+    return state.listSnapshotsAfter(snapshotId).stream()
+        .flatMap(snapshot -> Stream.ofNullable(snapshot.commit()))
+        .flatMap(commit -> commit.updates().stream())
+        .filter(update -> update.tableId() == tableId)
+        .toList();
   }
 
   private static boolean appendsFiles(TableUpdate update) {

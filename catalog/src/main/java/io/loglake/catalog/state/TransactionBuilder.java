@@ -209,6 +209,11 @@ final class TransactionBuilder implements DefinitionBatch {
   }
 
   @Override
+  public void requireNoNewRows(long tableId, long snapshotId) {
+    requireNoAppends(tableId, CommitValidator.checkNoNewRows(state, tableId, snapshotId));
+  }
+
+  @Override
   public void checkRequiredTables() {
     reads.forEach(read -> CommitValidator.checkUnchanged(state, read));
   }

@@ -29,8 +29,9 @@ final class DataToolsTest {
   static void loadTables() throws SQLException {
     TestCluster cluster = TestCluster.getShared();
     try (PostgresComparison comparison = PostgresComparison.open()) {
+      comparison.createTableWithTopic(
+          "CREATE TABLE tool_orders (id BIGINT NOT NULL, note TEXT, total DECIMAL(10, 2), paid BOOLEAN, ratio DOUBLE PRECISION, placed_at TIMESTAMPTZ(3))");
       comparison.assertSameResults(
-          "CREATE TABLE tool_orders (id BIGINT NOT NULL, note TEXT, total DECIMAL(10, 2), paid BOOLEAN, ratio DOUBLE PRECISION, placed_at TIMESTAMPTZ(3))",
           "CREATE VIEW tool_paid AS SELECT id, total FROM tool_orders WHERE paid");
       StatementResult records =
           StatementResult.executeStatement(
@@ -138,6 +139,30 @@ final class DataToolsTest {
     }
     assertThat(cluster.queryRows("SELECT sum(id) FROM copied_array WHERE note = 'page_view'"))
         .containsExactly("3500000");
+  }
+
+  @Test
+  void sendsTheNoticesOfSkippedStatements() {
+    assertThat(
+            comparePythonOutputs(
+                """
+        import psycopg, sys
+        for autocommit in [True, False]:
+            with psycopg.connect(sys.argv[1], autocommit=autocommit) as connection:
+                connection.add_notice_handler(lambda notice: print(notice.message_primary))
+                for sql in [
+                    "CREATE TABLE IF NOT EXISTS skipped (a INTEGER)", "CREATE TABLE IF NOT EXISTS skipped (b INTEGER)",
+                    "CREATE TABLE IF NOT EXISTS tool_orders AS SELECT 1 AS a",
+                    "ALTER TABLE IF EXISTS skipped ADD COLUMN IF NOT EXISTS b TEXT", "ALTER TABLE skipped ADD IF NOT EXISTS b TEXT",
+                    "ALTER TABLE skipped DROP COLUMN IF EXISTS b", "ALTER TABLE skipped DROP COLUMN IF EXISTS b",
+                    "CREATE VIEW skipped_view AS SELECT 1 AS a", "DROP VIEW IF EXISTS absent, skipped_view",
+                    "DROP TABLE IF EXISTS skipped", "DROP TABLE IF EXISTS skipped", "DROP TABLE IF EXISTS absent.skipped",
+                    "ALTER TABLE IF EXISTS skipped RENAME TO other", "ALTER TABLE IF EXISTS absent.skipped ADD c TEXT",
+                    "CREATE SCHEMA IF NOT EXISTS public", "DROP SCHEMA IF EXISTS absent", "DROP USER IF EXISTS absent",
+                    "SET client_min_messages = warning", "DROP TABLE IF EXISTS skipped"]:
+                    print(sql, connection.execute(sql).statusmessage)
+        """))
+        .contains("relation \"tool_orders\" already exists, skipping");
   }
 
   @Test

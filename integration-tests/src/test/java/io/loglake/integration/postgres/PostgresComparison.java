@@ -30,6 +30,15 @@ public record PostgresComparison(Connection logLake, Connection postgres) implem
         : Optional.of("%s%n  actual=%s%n  expected=%s".formatted(sql, actual, expected));
   }
 
+  /** Runs a CREATE TABLE without options on both servers. LogLake's table gets a topic. */
+  void createTableWithTopic(String definition) {
+    assertThat(StatementResult.executeStatement(postgres, definition).errorMessage()).isEmpty();
+    assertThat(
+            StatementResult.executeStatement(logLake, definition + " WITH (kafka_partitions = '4')")
+                .errorMessage())
+        .isEmpty();
+  }
+
   /** Runs {@code statements} in order and reports all differences together. */
   public void assertSameResults(Collection<String> statements) {
     assertThat(statements.stream().flatMap(sql -> findDifference(sql).stream())).isEmpty();

@@ -23,7 +23,7 @@ final class QueryFormComparisonTest {
         Statement postgres = comparison.postgres().createStatement()) {
       Random random = new Random(SEED);
       loadTable(postgres, "forms_bucketed", " WITH (bucket_by = 'k')", random);
-      loadTable(postgres, "forms_plain", "", random);
+      loadTable(postgres, "forms_plain", " WITH (source = 'kafka')", random);
       postgres.execute("SET jit = off");
       comparison.assertSameResults(
           Stream.generate(new QueryFormGenerator(SEED)::generateQuery)

@@ -28,10 +28,10 @@ final class StatementComparisonTest {
   @BeforeAll
   static void loadTable() throws SQLException {
     comparison = PostgresComparison.open();
-    comparison.assertSameResults(
-        "CREATE TABLE day_sales (day INTEGER, amount DECIMAL(8, 2), note VARCHAR)",
-        "CREATE TABLE status_codes (code smallint)",
-        "ALTER TABLE status_codes ADD COLUMN retries int2");
+    comparison.createTableWithTopic(
+        "CREATE TABLE day_sales (day INTEGER, amount DECIMAL(8, 2), note VARCHAR)");
+    comparison.createTableWithTopic("CREATE TABLE status_codes (code smallint)");
+    comparison.assertSameResults("ALTER TABLE status_codes ADD COLUMN retries int2");
     assertThat(
             StatementResult.executeStatement(
                     comparison.postgres(), "INSERT INTO status_codes VALUES (200, 3)")

@@ -2,6 +2,7 @@ package io.loglake.sql.parser;
 
 import com.google.common.primitives.Longs;
 import io.loglake.catalog.Catalog.ColumnDefinition;
+import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.RelationName;
@@ -17,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Parses CREATE, ALTER, DROP and REASSIGN. */
@@ -105,7 +107,7 @@ final class DefinitionParser {
   List<String> parseTableNames(boolean ifExists) {
     List<String> names = new ArrayList<>();
     do {
-      parseTableName(ifExists).ifPresent(names::add);
+      parseTableName(ifExists, "view").ifPresent(names::add);
     } while (cursor.acceptSyntax(","));
     return names;
   }
@@ -130,17 +132,19 @@ final class DefinitionParser {
     return new Command.CreateTable(
         resolver.resolveNewName(table),
         columns,
-        cursor.acceptSyntax("with") ? parseOptions(cursor) : Map.of(),
+        cursor.acceptSyntax("with") ? parseOptions(cursor) : Map.of(TableOptions.SOURCE, "none"),
         ifNotExists);
   }
 
   Command parseAlter() {
     if (cursor.acceptSyntax("view")) {
-      return parseRelationAction(resolver.resolveName(cursor.expectTableReference()))
-          .orElseThrow(
-              () ->
-                  cursor.createUnsupportedError(
-                      "ALTER VIEW other than RENAME TO, SET SCHEMA and OWNER TO"));
+      return parseAlterRelation(
+          name ->
+              parseRelationAction(name)
+                  .orElseThrow(
+                      () ->
+                          cursor.createUnsupportedError(
+                              "ALTER VIEW other than RENAME TO, SET SCHEMA and OWNER TO")));
     }
     if (cursor.acceptSyntax("schema")) {
       String name = cursor.expectIdentifier();
@@ -154,8 +158,19 @@ final class DefinitionParser {
 
   private Command parseAlterTable() {
     expectTableKeyword("ALTER");
-    RelationName name = resolver.resolveName(cursor.expectTableReference());
-    return parseRelationAction(name).orElseGet(() -> parseTableAction(name.toCatalogName()));
+    return parseAlterRelation(
+        name -> parseRelationAction(name).orElseGet(() -> parseTableAction(name.toCatalogName())));
+  }
+
+  private Command parseAlterRelation(Function<RelationName, Command> actionParser) {
+    boolean ifExists = cursor.acceptSyntax("if", "exists");
+    TableReference reference = cursor.expectTableReference();
+    if (!ifExists || resolver.findName(reference).filter(resolver::mayExist).isPresent()) {
+      return actionParser.apply(resolver.resolveName(reference));
+    }
+    Command _ = actionParser.apply(NameResolver.SYNTAX_ONLY.resolveName(reference));
+    resolver.recordSkippedName("relation", new TableReference(null, reference.name()));
+    return new Command.Acknowledge("ALTER TABLE");
   }
 
   /** Parses an action that applies to both tables and views, if one is next. */
@@ -294,7 +309,7 @@ final class DefinitionParser {
     Command command =
         isUser
             ? new Command.DropUser(cursor.expectIdentifier(), ifExists)
-            : parseTableName(ifExists)
+            : parseTableName(ifExists, "table")
                 .<Command>map(
                     name ->
                         new Command.DropTable(
@@ -391,9 +406,13 @@ final class DefinitionParser {
   }
 
   /** Returns a catalog name. With {@code ifExists}, a name that no relation can have is omitted. */
-  private Optional<String> parseTableName(boolean ifExists) {
+  private Optional<String> parseTableName(boolean ifExists, String kind) {
     TableReference reference = cursor.expectTableReference();
-    return (ifExists ? resolver.findName(reference) : Optional.of(resolver.resolveName(reference)))
-        .map(RelationName::toCatalogName);
+    Optional<RelationName> name =
+        ifExists ? resolver.findName(reference) : Optional.of(resolver.resolveName(reference));
+    if (name.isEmpty()) {
+      resolver.recordSkippedName(kind, reference);
+    }
+    return name.map(RelationName::toCatalogName);
   }
 }

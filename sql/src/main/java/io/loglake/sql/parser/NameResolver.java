@@ -42,6 +42,16 @@ public interface NameResolver {
    */
   Optional<RelationName> findName(TableReference reference);
 
+  /** Returns false only if the relation is known to be absent. */
+  default boolean mayExist(RelationName name) {
+    return true;
+  }
+
+  /**
+   * Records that IF EXISTS omits {@code reference}, a {@code kind} of relation, from the command.
+   */
+  default void recordSkippedName(String kind, TableReference reference) {}
+
   /** As {@link #findName}, but throws instead of returning nothing. */
   RelationName resolveName(TableReference reference);
 

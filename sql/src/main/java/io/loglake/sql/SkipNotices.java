@@ -1,0 +1,59 @@
+package io.loglake.sql;
+
+import io.loglake.sql.parser.Command;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** PostgreSQL's notices for what IF EXISTS and IF NOT EXISTS skip. */
+final class SkipNotices {
+  private SkipNotices() {}
+
+  static String describeExisting(String kind, String name) {
+    return "%s \"%s\" already exists, skipping".formatted(kind, name);
+  }
+
+  static String describeMissing(String kind, String name) {
+    return "%s \"%s\" does not exist, skipping".formatted(kind, name);
+  }
+
+  /**
+   * {@code catalog} has the definitions before {@code definition}. The result is valid only if that
+   * succeeds, which with an existing or missing target requires the clause.
+   */
+  static List<String> listNotices(CatalogReader catalog, Command.Definition definition) {
+    Predicate<String> hasRelation = name -> catalog.findRelation(name).isPresent();
+    Predicate<String> hasSchema = name -> SchemaDirectory.findSchema(catalog, name).isPresent();
+    return switch (definition) {
+      case Command.CreateTable create when hasRelation.test(create.name()) ->
+          List.of(describeExisting("relation", create.relationName().name()));
+      case Command.CreateSchema create when hasSchema.test(create.name()) ->
+          List.of(describeExisting("schema", create.name()));
+      case Command.AddColumn add when hasColumn(catalog, add.tableName(), add.column().name()) ->
+          List.of(describeExisting(describeColumn(add.column().name()), add.tableName()));
+      case Command.DropColumn drop when !hasColumn(catalog, drop.tableName(), drop.columnName()) ->
+          List.of(describeMissing(describeColumn(drop.columnName()), drop.tableName()));
+      case Command.DropTable drop -> listMissing("table", List.of(drop.name()), hasRelation);
+      case Command.DropViews drop -> listMissing("view", drop.names(), hasRelation);
+      case Command.DropSchemas drop -> listMissing("schema", drop.names(), hasSchema);
+      case Command.DropUser drop
+          when UserDirectory.findStoredAccount(catalog, drop.name()).isEmpty() ->
+          List.of(describeMissing("role", drop.name()));
+      default -> List.of();
+    };
+  }
+
+  private static List<String> listMissing(
+      String kind, List<String> names, Predicate<String> exists) {
+    return names.stream().filter(exists.negate()).map(name -> describeMissing(kind, name)).toList();
+  }
+
+  private static String describeColumn(String name) {
+    return "column \"%s\" of relation".formatted(name);
+  }
+
+  private static boolean hasColumn(CatalogReader catalog, String tableName, String columnName) {
+    return catalog.findTable(tableName).stream()
+        .flatMap(table -> table.schema().columns().stream())
+        .anyMatch(column -> column.name().equals(columnName));
+  }
+}
