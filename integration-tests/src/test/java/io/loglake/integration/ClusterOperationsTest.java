@@ -32,6 +32,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -288,6 +289,14 @@ class ClusterOperationsTest {
                 .map(match -> match.group(1)))
         .isNotEmpty()
         .allMatch(name -> allMetrics.indexOf("# TYPE " + name + " ") >= 0, "is served");
+    String alertRules =
+        Files.readString(Programs.REPOSITORY_ROOT.resolve("deploy/prometheus-alerts.yml"));
+    assertThat(
+            Pattern.compile("loglake_\\w+").matcher(alertRules).results().map(MatchResult::group))
+        .isNotEmpty()
+        .allMatch(
+            name -> Pattern.compile("\n" + name + "[ {]").matcher(allMetrics).find(),
+            "has a sample");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Resources;
 import io.loglake.core.Json;
 import java.net.URI;
 import java.net.URLConnection;
@@ -18,7 +19,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
-/** {@code freshness_ms} is an upper bound of the age of the oldest unsaved record, or unknown. */
+/** {@code freshness_ms} and its metric bound the age of the oldest unsaved record. */
 class FreshnessTest {
   private static final Duration RECORD_AGE = Duration.ofSeconds(5);
 
@@ -44,6 +45,9 @@ class FreshnessTest {
                 });
       }
       cluster.waitForRowCount("events", recordCount.get());
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> fetchMetric(cluster, "events"), List.of(0.0)::equals);
       cluster.getLocalCluster().killNodes(List.of("writer-1"));
       cluster.produce("events", List.of("{\"id\": 2}"));
       Thread.sleep(RECORD_AGE);
@@ -57,7 +61,26 @@ class FreshnessTest {
       assertThat(freshness.asLong())
           .as("freshness_ms")
           .isGreaterThanOrEqualTo(RECORD_AGE.toMillis());
+      assertThat(fetchMetric(cluster, "events").getFirst())
+          .isGreaterThanOrEqualTo(RECORD_AGE.toSeconds());
+
+      cluster.execute("ALTER TABLE events RENAME TO clicks");
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> fetchMetric(cluster, "events"), List::isEmpty);
+      assertThat(fetchMetric(cluster, "clicks").getFirst())
+          .isGreaterThanOrEqualTo(RECORD_AGE.toSeconds());
     }
+  }
+
+  private static List<Double> fetchMetric(TestCluster cluster, String tableName) throws Exception {
+    String series = "loglake_ingest_freshness_seconds{table=\"%s\"} ".formatted(tableName);
+    return Resources.readLines(
+            URI.create(cluster.getStatus().httpUrls().getFirst() + "/metrics").toURL(), UTF_8)
+        .stream()
+        .filter(line -> line.startsWith(series))
+        .map(line -> Double.valueOf(line.substring(series.length())))
+        .toList();
   }
 
   private static JsonNode fetchFreshness(TestCluster cluster) throws Exception {

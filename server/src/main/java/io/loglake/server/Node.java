@@ -353,7 +353,7 @@ public final class Node implements AutoCloseable {
             runningRequests)
         .register(http);
     FreshnessMonitor freshness = addService(new FreshnessMonitor(connection.getCatalog(), topics));
-    freshness.start();
+    freshness.start(nodeId, meterRegistry);
     new StatusEndpoint(
             context, connection.getCatalog(), connection.getObjectStore(), topics, freshness, sql)
         .register(http, httpAuthenticator);

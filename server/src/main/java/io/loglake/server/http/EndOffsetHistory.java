@@ -18,6 +18,8 @@ final class EndOffsetHistory {
   /** Oldest first. */
   private final List<Sample> samples = new ArrayList<>();
 
+  private final long startNanos;
+
   private static final class Sample {
     final long timeNanos;
     final long[] endOffsets;
@@ -26,6 +28,10 @@ final class EndOffsetHistory {
       this.timeNanos = timeNanos;
       this.endOffsets = endOffsets;
     }
+  }
+
+  EndOffsetHistory(long startNanos) {
+    this.startNanos = startNanos;
   }
 
   /** {@code timeNanos} precedes the request for {@code endOffsets}, which has every partition. */
@@ -58,6 +64,18 @@ final class EndOffsetHistory {
       }
     }
     return OptionalLong.empty();
+  }
+
+  /**
+   * Returns 0 if the newest sample is saved and at most {@code maxSampleAgeNanos} old. Otherwise
+   * returns the age of the newest saved sample, or without one the age of this history.
+   */
+  synchronized long estimateAgeNanos(
+      IntToLongFunction nextOffsets, long nowNanos, long maxSampleAgeNanos) {
+    OptionalLong savedNanos = advanceToSavedSample(nextOffsets);
+    long ageNanos = nowNanos - savedNanos.orElse(startNanos);
+    boolean hasUnsavedSample = samples.size() > (savedNanos.isPresent() ? 1 : 0);
+    return hasUnsavedSample || ageNanos > maxSampleAgeNanos ? ageNanos : 0;
   }
 
   synchronized int getSampleCount() {

@@ -9,6 +9,7 @@ import io.loglake.core.cluster.Role;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.SourceTopics;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,9 @@ public final class FreshnessMonitor implements AutoCloseable {
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(3);
   private static final int PARTITIONS_PER_ROUND = 5_000;
 
+  /** If a sample is overdue by this long, records may have arrived unseen. */
+  private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(30);
+
   /** This long after its last request, a node samples less often. */
   private static final Duration ACTIVE_DURATION = Duration.ofMinutes(15);
 
@@ -43,6 +48,7 @@ public final class FreshnessMonitor implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofVirtual().name("freshness-monitor").factory());
   private volatile long activeUntilNanos = System.nanoTime();
+  private volatile long maxSampleAgeNanos = SAMPLE_TIMEOUT.toNanos();
   private long roundsSinceSample;
 
   public FreshnessMonitor(Catalog catalog, SourceTopics topics) {
@@ -50,10 +56,13 @@ public final class FreshnessMonitor implements AutoCloseable {
     this.topics = topics;
   }
 
-  public void start() {
+  /** Starts sampling, and exports the bounds as the metrics of the node {@code nodeId}. */
+  public void start(String nodeId, MeterRegistry registry) {
+    FreshnessMetric metric =
+        new FreshnessMetric(nodeId, catalog, registry, this::measureFreshnessSeconds);
     var _ =
         executor.scheduleWithFixedDelay(
-            BackgroundThreads.reportFailures(this::runRound),
+            BackgroundThreads.reportFailures(() -> runRound(metric)),
             0,
             ROUND_INTERVAL.toMillis(),
             TimeUnit.MILLISECONDS);
@@ -80,21 +89,34 @@ public final class FreshnessMonitor implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private OptionalLong advanceToSavedSample(TableSnapshot table) {
-    Map<Integer, SourcePosition> positions = table.getSourcePositions();
+  private double measureFreshnessSeconds(TableSnapshot table) {
+    recordRequest();
     return historiesByTableId.get(getTableId(table)) instanceof EndOffsetHistory history
-        ? history.advanceToSavedSample(
-            partition ->
-                positions.get(partition) instanceof SourcePosition position
-                    ? position.nextOffset()
-                    : 0)
+        ? history.estimateAgeNanos(getNextOffsets(table), System.nanoTime(), maxSampleAgeNanos)
+            / 1e9
+        : 0;
+  }
+
+  private OptionalLong advanceToSavedSample(TableSnapshot table) {
+    return historiesByTableId.get(getTableId(table)) instanceof EndOffsetHistory history
+        ? history.advanceToSavedSample(getNextOffsets(table))
         : OptionalLong.empty();
   }
 
-  private void runRound() {
+  private static IntToLongFunction getNextOffsets(TableSnapshot table) {
+    Map<Integer, SourcePosition> positions = table.getSourcePositions();
+    return partition ->
+        positions.get(partition) instanceof SourcePosition position ? position.nextOffset() : 0;
+  }
+
+  private void runRound(FreshnessMetric metric) {
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
+      metric.updateGauges(snapshot);
       historiesByTableId.keySet().removeIf(tableId -> snapshot.findTable(tableId).isEmpty());
-      boolean isDue = ++roundsSinceSample >= countRoundsPerSample(snapshot);
+      long roundsPerSample = countRoundsPerSample(snapshot);
+      maxSampleAgeNanos =
+          ROUND_INTERVAL.multipliedBy(roundsPerSample).plus(SAMPLE_TIMEOUT).toNanos();
+      boolean isDue = ++roundsSinceSample >= roundsPerSample;
       if (isDue) {
         roundsSinceSample = 0;
       }
@@ -102,7 +124,8 @@ public final class FreshnessMonitor implements AutoCloseable {
           snapshot.getTables().stream()
               .filter(
                   table ->
-                      historiesByTableId.putIfAbsent(getTableId(table), new EndOffsetHistory())
+                      historiesByTableId.putIfAbsent(
+                                  getTableId(table), new EndOffsetHistory(System.nanoTime()))
                               == null
                           || isDue)
               .filter(SourceTopics::hasTopic)
@@ -148,7 +171,7 @@ public final class FreshnessMonitor implements AutoCloseable {
             (topicName, endOffsets) -> {
               for (TableSnapshot table : tablesByTopic.getOrDefault(topicName, List.of())) {
                 historiesByTableId
-                    .computeIfAbsent(getTableId(table), _ -> new EndOffsetHistory())
+                    .computeIfAbsent(getTableId(table), _ -> new EndOffsetHistory(timeNanos))
                     .addSample(timeNanos, endOffsets);
                 advanceToSavedSample(table);
               }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class EndOffsetHistoryTest {
-  private final EndOffsetHistory history = new EndOffsetHistory();
+  private final EndOffsetHistory history = new EndOffsetHistory(0);
 
   @Test
   void returnsTheNewestSampleThatIsSavedInEveryPartition() {
@@ -34,5 +34,23 @@ class EndOffsetHistoryTest {
       assertThat(sampleCount - history.advanceToSavedSample(_ -> savedOffset).orElseThrow())
           .isBetween(age, age + age / 4);
     }
+  }
+
+  @Test
+  void estimatesAnAgeOnlyForUnsavedRecordsOrMissingSamples() {
+    EndOffsetHistory history = new EndOffsetHistory(100);
+    assertThat(history.estimateAgeNanos(_ -> 0, 110, 30)).as("before a sample").isZero();
+    assertThat(history.estimateAgeNanos(_ -> 0, 140, 30)).as("Kafka never answered").isEqualTo(40);
+
+    history.addSample(150, new long[] {5});
+    assertThat(history.estimateAgeNanos(_ -> 4, 155, 30)).as("an earlier backlog").isEqualTo(55);
+    assertThat(history.estimateAgeNanos(_ -> 5, 155, 30)).as("all saved").isZero();
+
+    history.addSample(160, new long[] {6});
+    assertThat(history.estimateAgeNanos(_ -> 5, 165, 30)).as("a new record").isEqualTo(15);
+    assertThat(history.estimateAgeNanos(_ -> 6, 165, 30)).as("saved again").isZero();
+    assertThat(history.estimateAgeNanos(_ -> 6, 200, 30))
+        .as("Kafka stopped answering")
+        .isEqualTo(40);
   }
 }
