@@ -14,6 +14,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.pcollections</groupId>
+      <artifactId>pcollections</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.loglake</groupId>
       <artifactId>loglake-engine</artifactId>
       <version>${project.version}</version>

@@ -29,6 +29,12 @@ public interface CatalogSnapshot extends AutoCloseable {
   /** Returns a batch on this snapshot's tables and properties, which is never committed. */
   DefinitionBatch createValidationBatch();
 
+  /**
+   * Returns a new validation batch on this snapshot with the changes of {@code earlier}, which is
+   * also one. Returns nothing if this snapshot differs in what {@code earlier} has read.
+   */
+  Optional<DefinitionBatch> copyValidationBatch(DefinitionBatch earlier);
+
   /** As {@link #getProperties}, for one key. */
   Optional<Catalog.Property> findProperty(String key);
 

@@ -102,6 +102,9 @@ public interface DefinitionBatch {
   /** Returns the values whose keys start with {@code keyPrefix}, with this batch's changes. */
   Map<String, String> findProperties(String keyPrefix);
 
+  /** Returns the sum of {@link PropertyLimit#measureProperty} over {@link #findProperties}. */
+  long measureProperties(String keyPrefix);
+
   /** Includes this batch's changes. */
   Optional<String> findProperty(String key);
 

@@ -1,10 +1,13 @@
 package io.loglake.catalog;
 
-/** What DDL defines. The key of a view's or user's property is its qualified name. */
+/** What DDL defines. Each kind but a table is a property, whose key is its qualified name. */
 public enum DefinitionKind {
   TABLE("table/"),
   VIEW("view/"),
-  USER("user/");
+  USER("user/"),
+  SCHEMA("schema/"),
+  OWNER("owner/"),
+  DEFAULT_PRIVILEGES("default-privileges/");
 
   private final String prefix;
 

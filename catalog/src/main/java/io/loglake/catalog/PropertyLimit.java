@@ -28,11 +28,7 @@ public record PropertyLimit(String keyPrefix, String subject, long maxLength) {
               - measureProperty(entry.getKey(), batch.findProperty(entry.getKey()).orElse(null));
     }
     if (growth > 0) {
-      long totalLength =
-          growth
-              + batch.findProperties(keyPrefix).entrySet().stream()
-                  .mapToLong(entry -> measureProperty(entry.getKey(), entry.getValue()))
-                  .sum();
+      long totalLength = growth + batch.measureProperties(keyPrefix);
       if (totalLength > maxLength) {
         throw new LogLakeException(
             ErrorCode.PROGRAM_LIMIT_EXCEEDED,
@@ -43,7 +39,8 @@ public record PropertyLimit(String keyPrefix, String subject, long maxLength) {
     values.forEach(batch::setProperty);
   }
 
-  private static long measureProperty(String key, @Nullable String value) {
+  /** Returns what a property counts toward a limit. A null {@code value} is an absent one. */
+  public static long measureProperty(String key, @Nullable String value) {
     return value == null ? 0 : (long) OVERHEAD_LENGTH + key.length() + value.length();
   }
 }

@@ -180,7 +180,7 @@ final class CatalogBrowsingTest {
 
   @Test
   void enforcesTheRoleOfACreatedUser() throws SQLException {
-    cluster.execute("CREATE USER browsing_analyst PASSWORD 'first-secret'");
+    cluster.execute("CREATE USER browsing_analyst PASSWORD 'first-secret' ROLE read_only");
     try (Connection analyst =
         SqlConnections.connect(
             cluster.getSqlUrl().replaceFirst("//.*@", "//browsing_analyst:first-secret@"))) {

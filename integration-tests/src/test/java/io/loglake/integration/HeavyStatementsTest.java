@@ -102,7 +102,7 @@ class HeavyStatementsTest {
             "--history=" + System.getProperty("heavy.history", "1000s"),
             "--config=" + cluster.getLocalCluster().getConfigurationFile())
         .requireSuccess();
-    cluster.execute("CREATE USER analyst PASSWORD 'secret' TIME LIMIT '15s'");
+    cluster.execute("CREATE USER analyst PASSWORD 'secret' ROLE read_only TIME LIMIT '15s'");
     sqlUrls =
         cluster.getStatus().sqlUrls().stream()
             .map(url -> url.replaceFirst("//.*@", "//analyst:secret@"))

@@ -275,7 +275,7 @@ class ModificationTest {
         assert_fails("40001", connection.commit)
         assert read_column(other, ids) == [7]
 
-        other.execute("CREATE USER plan_reader PASSWORD 'reader password'")
+        other.execute("CREATE USER plan_reader PASSWORD 'reader password' ROLE read_only")
         reader = psycopg.connect(url, user="plan_reader", password="reader password", autocommit=True)
         for sql in ("DELETE FROM plans", "TRUNCATE plans", "INSERT INTO plans VALUES (1)", "CREATE TABLE own AS SELECT 1"):
             assert_fails("42501", lambda: reader.execute(sql))

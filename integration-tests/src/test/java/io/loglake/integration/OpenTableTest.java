@@ -288,7 +288,7 @@ class OpenTableTest {
         assert_raises(exceptions.UnauthorizedError, lambda: open_catalog("admin:wrong").list_namespaces())
         assert requests.delete(http_url + "/iceberg/v1/namespaces/public/tables/open_events", auth=("admin", password)).status_code == 403
         assert_raises(exceptions.NoSuchTableError, lambda: catalog.load_table("public.missing"))
-        sql.execute("CREATE USER open_reader PASSWORD 'first password'")
+        sql.execute("CREATE USER open_reader PASSWORD 'first password' ROLE read_only")
         table = open_catalog("open_reader:first password").load_table("public.open_events")
         manifest = table.current_snapshot().manifests(table.io)[0].manifest_path
         data_file = next(iter(table.scan().plan_files())).file.file_path

@@ -25,8 +25,9 @@ class QueryControlTest {
   static void createTableAndUsers() throws SQLException {
     CLUSTER.execute(
         "CREATE TABLE control (id BIGINT, at TIMESTAMP(3) NOT NULL) WITH (time_column = 'at', bucket_by = 'id', kafka_topic = 'control', kafka_partitions = '1')");
-    CLUSTER.execute("CREATE USER runaway PASSWORD 'secret'");
-    CLUSTER.execute("CREATE USER limited PASSWORD 'secret' TIME LIMIT '3s' MEMORY LIMIT '16MiB'");
+    CLUSTER.execute("CREATE USER runaway PASSWORD 'secret' ROLE read_only");
+    CLUSTER.execute(
+        "CREATE USER limited PASSWORD 'secret' ROLE read_only TIME LIMIT '3s' MEMORY LIMIT '16MiB'");
     CLUSTER.produce(
         "control",
         IntStream.range(0, 5000)

@@ -84,6 +84,90 @@ class HiddenValueTest {
     assertThat(executions).anyMatch(execution -> execution.getCount(expectedPath) > 0);
   }
 
+  /** The expressions of the user's own view must not see the hidden rows either. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GRANT SELECT ON vault.source TO partners",
+        "GRANT SELECT (user_id, event_time, step, code, day_text, divisor, amount, due_date) ON vault.source TO partners",
+        "GRANT SELECT ON vault.source TO partners; GRANT SELECT (user_id, event_time, step) ON events TO partners",
+        "CREATE SCHEMA closed; ALTER TABLE events SET SCHEMA closed; ALTER TABLE tenants SET SCHEMA closed; GRANT SELECT ON vault.source, closed.events, closed.tenants TO partners",
+        "CREATE ROLE stewards; GRANT SELECT ON events, tenants TO stewards; ALTER VIEW vault.source OWNER TO stewards; GRANT SELECT ON vault.source TO partners"
+      })
+  void answersAsWithoutTheHiddenRowsThroughRolesAndSchemas(String grants) {
+    startCluster(4 + SEED_OFFSET, "scan.streaming", "auto");
+    executeScript(
+        admin,
+        "CREATE ROLE partners; GRANT partners TO partner; CREATE SCHEMA own AUTHORIZATION partners; CREATE SCHEMA vault; GRANT USAGE ON SCHEMA vault TO partners");
+    // A join filters after the scan, so a pushed-down expression would meet the hidden rows.
+    executeScript(
+        admin, "CREATE VIEW vault.source AS " + ViewStatements.VIEW_QUERIES.get(5) + "; " + grants);
+    executeScript(
+        partner,
+        "CREATE VIEW own.copy AS TABLE vault.source; CREATE VIEW own.filtered AS SELECT * FROM vault.source WHERE code::integer >= 0 AND 6 / divisor > 0");
+    ViewStatements statements = new ViewStatements(grants.length() + SEED_OFFSET);
+    for (String view : List.of("vault.source", "own.copy", "own.filtered")) {
+      for (int count = 0; count < STATEMENT_COUNT; count++) {
+        compareStatement(statements.drawStatement(), view, 2);
+      }
+    }
+    searchSystemTables();
+
+    assertThat(failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "note",
+        "note::integer",
+        "length(note)",
+        "events.note",
+        "_source_offset",
+        "(SELECT note)",
+        "(SELECT max(other.note) FROM events AS other)",
+        "CASE WHEN false THEN note END"
+      })
+  void usesNoColumnWithoutItsGrant(String value) {
+    startCluster(1, "scan.streaming", "auto");
+    executeScript(
+        admin,
+        "CREATE ROLE partners; GRANT partners TO partner; GRANT CREATE ON SCHEMA public TO partners; GRANT SELECT (user_id, event_time, step) ON events TO partners");
+    for (String template :
+        List.of(
+            "SELECT %s FROM events",
+            "SELECT step FROM events WHERE (%s)::text > 'z'",
+            "SELECT step FROM events ORDER BY %s LIMIT 1",
+            "SELECT count(*) FROM events GROUP BY %s",
+            "SELECT count(*) FROM events GROUP BY ROLLUP (%s)",
+            "SELECT count(*) FROM events HAVING count(%s) > 0",
+            "SELECT array_agg(step ORDER BY %s) FROM events",
+            "SELECT rank() OVER w FROM events WINDOW w AS (PARTITION BY %s)",
+            "SELECT window_funnel(INTERVAL '1' DAY, event_time, step = 0, (%s)::text > 'z') FROM events GROUP BY user_id",
+            "SELECT item FROM events, unnest(ARRAY[%s]) AS item",
+            "SELECT 1 WHERE EXISTS (SELECT FROM events WHERE (%s) IS NULL)")) {
+      for (String prefix :
+          List.of(
+              "",
+              "EXPLAIN ",
+              "EXPLAIN ANALYZE ",
+              "CREATE VIEW leak AS ",
+              "CREATE TABLE leak AS ")) {
+        String sql = prefix + template.formatted(value);
+        assertThat(runRestricted(sql).getFirst()).as(sql).isEqualTo("ERROR INSUFFICIENT_PRIVILEGE");
+      }
+    }
+    assertThat(runRestricted("EXPLAIN ANALYZE SELECT sum(step) FROM events"))
+        .noneMatch(line -> line.contains("ERROR") || line.contains("note"));
+    searchSystemTables();
+
+    assertThat(failures).isEmpty();
+  }
+
+  private static void executeScript(SqlSession session, String script) {
+    session.splitStatements(script).forEach(sql -> TestCluster.runStatement(session, sql));
+  }
+
   @Test
   void omitsHiddenValuesFromTheErrorsOfAView() {
     startCluster(1, "scan.streaming", "auto");

@@ -455,10 +455,7 @@ public final class Node implements AutoCloseable {
 
   private boolean isRestrictedUser(UserIdentity user) {
     return !user.equals(UserIdentity.ADMIN)
-        && findLatestUser(user.name())
-            .filter(account -> account.getIdentity().equals(user))
-            .map(UserAccount::isRestricted)
-            .orElse(true);
+        && Privileges.readLatestPrivileges(getConnectedCatalog(), user).isRestricted();
   }
 
   private String computeFingerprint(Credential credential) {
@@ -469,12 +466,16 @@ public final class Node implements AutoCloseable {
   }
 
   private Optional<UserAccount> findLatestUser(String userName) {
+    return UserAccount.findLatestUser(getConnectedCatalog(), userName);
+  }
+
+  private CatalogClient getConnectedCatalog() {
     CatalogClient client = catalog;
     if (client == null) {
       throw new LogLakeException(
           ErrorCode.UNAVAILABLE, "The node has not connected to the catalog yet");
     }
-    return UserAccount.findLatestUser(client, userName);
+    return client;
   }
 
   private Optional<Credential> findStoredCredential(String userName) {

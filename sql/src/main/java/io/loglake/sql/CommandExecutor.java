@@ -80,7 +80,7 @@ final class CommandExecutor {
       // Needs no quorum unless it commits changes, which the commit authorizes.
       return endBlock(end);
     }
-    UserAccount account = beginCommand();
+    beginCommand();
     return switch (command) {
       case Command.AlterColumnType alter
           when alter.type().kind() == TypeKind.TIMESTAMP
@@ -94,7 +94,7 @@ final class CommandExecutor {
                   .formatted(StatementParser.quoteIdentifier(alter.columnName())));
       case Command.Definition definition -> executeDefinition(sql, definition);
       case Command.SetParameter set -> {
-        checkSnapshotValue(set.name(), set.value(), account);
+        checkSnapshotValue(set.name(), set.value());
         transaction.setParameter(set.name(), set.value(), set.isLocal());
         yield set.tag();
       }
@@ -156,10 +156,9 @@ final class CommandExecutor {
   }
 
   /** Executes {@code set_config}, and returns the new value. A null {@code value} resets. */
-  String executeSetConfig(
-      String name, @Nullable String value, boolean isLocal, UserAccount account) {
+  String executeSetConfig(String name, @Nullable String value, boolean isLocal) {
     String newValue = parameters.normalizeValue(name, value);
-    checkSnapshotValue(name, value, account);
+    checkSnapshotValue(name, value);
     if (name.equals("snapshot_id") || SessionParameters.TRANSACTION_MODES.contains(name)) {
       transaction.setParameter(name, value, isLocal);
     } else {
@@ -170,12 +169,12 @@ final class CommandExecutor {
   }
 
   /** An earlier snapshot has rows that were deleted before the user's grants. */
-  static void checkSnapshotPrivilege(UserAccount account) {
-    if (account.isRestricted()) {
+  static void checkSnapshotPrivilege(Privileges privileges) {
+    if (privileges.isRestricted()) {
       throw new LogLakeException(
           ErrorCode.INSUFFICIENT_PRIVILEGE,
           "permission denied: user \"%s\" has the role restricted, which cannot use snapshot_id"
-              .formatted(account.name()));
+              .formatted(privileges.getUserName()));
     }
   }
 
@@ -210,22 +209,21 @@ final class CommandExecutor {
                 }));
   }
 
-  private void checkSnapshotValue(String name, @Nullable String value, UserAccount account) {
+  private void checkSnapshotValue(String name, @Nullable String value) {
     Long snapshotId = name.equals("snapshot_id") && value != null ? Longs.tryParse(value) : null;
     if (snapshotId != null) {
-      checkSnapshotPrivilege(account);
+      checkSnapshotPrivilege(service.getLocalPrivileges(user));
       service.getCatalog().openSnapshot(snapshotId).close();
     }
   }
 
   /** Authorizes a statement and starts its timeout. */
-  private UserAccount beginCommand() {
+  private void beginCommand() {
     long startNanos = System.nanoTime();
     UserAccount account = service.getUsers().getLatestAccount(user);
     deadlineNanos = startNanos + account.limitTimeout(parameters.getStatementTimeout()).toNanos();
     openQueries.checkPendingCancel();
     transaction.beginStatement(System.currentTimeMillis());
-    return account;
   }
 
   private void startCommitTimeout() {

@@ -17,7 +17,7 @@ record DefinitionAuthorizer(Privileges privileges, String statementName) {
   private static final List<String> ADMINISTRATOR_OPTIONS =
       List.of(TableOptions.KAFKA_TOPIC, TableOptions.KAFKA_START);
 
-  static void checkAdministrator(UserAccount user, String operation) {
+  static void checkAdministrator(Privileges user, String operation) {
     if (!user.isAdmin()) {
       throw createPermissionError(user, operation, "");
     }
@@ -47,6 +47,8 @@ record DefinitionAuthorizer(Privileges privileges, String statementName) {
                           .ifPresent(this::checkSchemaOwner));
       // GrantExecutor checks the owner of each object that it resolves.
       case Command.ChangeGrants _, Command.ChangeSchemaGrants _ -> {}
+      case Command.ChangeDefaultPrivileges change ->
+          change.creatorNames().forEach(name -> checkMembership(name, statementName));
       case Command.DefineUser define when changesOwnPassword(define) -> {}
       case Command.DefineUser _,
           Command.CreateRole _,
@@ -55,7 +57,7 @@ record DefinitionAuthorizer(Privileges privileges, String statementName) {
           Command.CreateSchema _,
           Command.SetSchemaOwner _,
           Command.ReassignOwned _ ->
-          checkAdministrator(privileges.getUser(), statementName);
+          checkAdministrator(privileges, statementName);
     }
   }
 
@@ -65,7 +67,7 @@ record DefinitionAuthorizer(Privileges privileges, String statementName) {
         SchemaDirectory.checkNewRelationName(privileges.getCatalog(), name));
     // Such a relation would take precedence over pg_catalog in the queries of other users.
     if (name.name().startsWith("pg_")) {
-      checkAdministrator(privileges.getUser(), "a name that starts with pg_");
+      checkAdministrator(privileges, "a name that starts with pg_");
     }
   }
 
@@ -87,22 +89,25 @@ record DefinitionAuthorizer(Privileges privileges, String statementName) {
   private void authorizeAlter(Command.AlterTable alter) {
     checkRelationOwner(alter.tableName());
     switch (alter) {
-      case Command.ResumeIngest _ -> checkAdministrator(privileges.getUser(), "RESUME INGEST");
+      case Command.ResumeIngest _ -> checkAdministrator(privileges, "RESUME INGEST");
       case Command.SetTableOptions set -> checkOptions(set.options());
       case Command.RenameTable rename -> checkNewRelation(rename.newRelationName());
-      case Command.SetRelationOwner set when !privileges.getUser().isAdmin() -> {
+      case Command.SetRelationOwner set when !privileges.isAdmin() -> {
         CatalogReader catalog = privileges.getCatalog();
         UserAccount owner = UserDirectory.getRole(catalog, set.ownerName());
-        if (!privileges.hasRole(owner.name())) {
-          throw createPermissionError(
-              privileges.getUser(), "OWNER TO", " or membership in role " + owner.name());
-        }
+        checkMembership(owner.name(), "OWNER TO");
         new Privileges(catalog, owner)
             .checkSchemaPrivilege(
                 SchemaPrivilege.CREATE,
                 SchemaDirectory.getContainingSchema(catalog, set.tableName()));
       }
       default -> {}
+    }
+  }
+
+  private void checkMembership(String roleName, String operation) {
+    if (!privileges.hasRole(UserDirectory.getRole(privileges.getCatalog(), roleName).name())) {
+      throw createPermissionError(privileges, operation, " or membership in role " + roleName);
     }
   }
 
@@ -117,13 +122,13 @@ record DefinitionAuthorizer(Privileges privileges, String statementName) {
   private void checkOptions(Map<String, String> options) {
     ADMINISTRATOR_OPTIONS.stream()
         .filter(options::containsKey)
-        .forEach(key -> checkAdministrator(privileges.getUser(), "the table option " + key));
+        .forEach(key -> checkAdministrator(privileges, "the table option " + key));
   }
 
   private void checkOwner(boolean isOwner, String objectDescription) {
     if (!isOwner) {
       throw createPermissionError(
-          privileges.getUser(), statementName, " or ownership of " + objectDescription);
+          privileges, statementName, " or ownership of " + objectDescription);
     }
   }
 
@@ -138,10 +143,10 @@ record DefinitionAuthorizer(Privileges privileges, String statementName) {
   }
 
   private static LogLakeException createPermissionError(
-      UserAccount user, String operation, String alternative) {
+      Privileges user, String operation, String alternative) {
     return new LogLakeException(
         ErrorCode.INSUFFICIENT_PRIVILEGE,
         "permission denied: user \"%s\" has the role %s, and %s requires the role admin%s"
-            .formatted(user.name(), user.getRoleName(), operation, alternative));
+            .formatted(user.getUserName(), user.getRoleName(), operation, alternative));
   }
 }

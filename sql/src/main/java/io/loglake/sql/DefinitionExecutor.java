@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,13 +74,12 @@ final class DefinitionExecutor {
     users = service.getUsers();
   }
 
-  /** Adds {@code definitions} to {@code batch}, which is empty and never committed. */
-  DefinitionTargets replayDefinitions(DefinitionBatch batch, List<PendingDefinition> definitions) {
-    var targets = new DefinitionTargets(batch);
+  /** Adds {@code definitions} to the batch of {@code targets}, which is never committed. */
+  void replayDefinitions(DefinitionTargets targets, List<PendingDefinition> definitions) {
+    DefinitionBatch batch = targets.getBatch();
     for (PendingDefinition definition : definitions) {
       targets.checkTargets(definition, () -> addToBatch(batch, definition, _ -> {}, _ -> {}));
     }
-    return targets;
   }
 
   /** Returns whether {@code command} is valid in {@code preview}, and is not skipped. */
@@ -93,16 +93,12 @@ final class DefinitionExecutor {
 
   /** Returns nothing if IF EXISTS or IF NOT EXISTS skips {@code command}. */
   Optional<PendingDefinition> validateDefinition(
-      CatalogSnapshot snapshot,
-      List<PendingDefinition> earlier,
-      Command.Definition command,
-      UserIdentity user) {
-    DefinitionBatch batch = snapshot.createValidationBatch();
+      DefinitionTargets preview, Command.Definition command, UserIdentity user) {
+    DefinitionBatch batch = preview.getBatch();
+
+    var unbound = new PendingDefinition(command, user);
     Optional<Set<String>> targetIds =
-        replayDefinitions(batch, earlier)
-            .recordTargets(
-                command,
-                () -> addToBatch(batch, new PendingDefinition(command, user), _ -> {}, _ -> {}));
+        preview.recordTargets(unbound, () -> addToBatch(batch, unbound, _ -> {}, _ -> {}));
     if (targetIds.isEmpty()) {
       return Optional.empty();
     }
@@ -124,22 +120,56 @@ final class DefinitionExecutor {
                 : null));
   }
 
-  /** {@code precondition} throws to prevent the commit of its batch. */
+  /**
+   * Commits {@code command}, which was bound in {@code snapshot}.
+   *
+   * @param isStillBound tests whether the statement has the same meaning in the committing batch
+   */
   void executeDefinition(
-      Command.Definition command, Caller caller, Consumer<DefinitionBatch> precondition) {
-    var definition = new PendingDefinition(command, caller.user());
-    if (command instanceof Command.CreateTable && storesOwner(definition)) {
-      // The owner is stored under the final table id. An invalid statement must not reserve one.
-      addToBatch(catalog.createValidationBatch(), definition, _ -> {}, _ -> {});
-      definition =
-          new PendingDefinition(
-              command, caller.user(), Set.of(), OptionalLong.of(catalog.reserveTableId()), null);
-    }
+      CatalogSnapshot snapshot,
+      Command.Definition command,
+      Caller caller,
+      Predicate<DefinitionBatch> isStillBound) {
+    var unreserved = new PendingDefinition(command, caller.user());
+    // An invalid statement must not reserve an id.
+    PendingDefinition definition =
+        needsTableId(CatalogReader.of(snapshot), unreserved)
+                && addToBatch(snapshot.createValidationBatch(), unreserved, _ -> {}, _ -> {})
+            ? new PendingDefinition(
+                command, caller.user(), Set.of(), OptionalLong.of(catalog.reserveTableId()), null)
+            : unreserved;
     commitEntries(
         List.of(definition),
         false,
         caller,
-        builder -> catalog.changeDefinitions(precondition.andThen(builder)));
+        builder ->
+            catalog.changeDefinitions(
+                batch -> {
+                  boolean lacksTableId =
+                      definition.reservedTableId().isEmpty()
+                          && needsTableId(CatalogReader.of(batch), definition);
+                  if (lacksTableId || !isStillBound.test(batch)) {
+                    throw createBindingConflictError(getCommandTag(command));
+                  }
+                  builder.accept(batch);
+                }));
+  }
+
+  static LogLakeException createBindingConflictError(String tag) {
+    return new LogLakeException(
+        ErrorCode.SERIALIZATION_FAILURE,
+        "%s depends on another session's change after the transaction's snapshot; retry the transaction"
+            .formatted(tag));
+  }
+
+  /** An owner and a grant are stored under the final id of a new table. */
+  private static boolean needsTableId(CatalogReader reader, PendingDefinition definition) {
+    return definition.command() instanceof Command.CreateTable create
+        && reader.findRelation(create.name()).isEmpty()
+        && (storesOwner(definition)
+            || !DefaultPrivileges.listRelationGrants(
+                    reader, definition.user().name(), create.relationName())
+                .isEmpty());
   }
 
   /**
@@ -162,6 +192,7 @@ final class DefinitionExecutor {
       case Command.SetSchemaOwner _ -> "ALTER SCHEMA";
       case Command.DropSchemas _ -> "DROP SCHEMA";
       case Command.CreateRole _ -> "CREATE ROLE";
+      case Command.ChangeDefaultPrivileges _ -> "ALTER DEFAULT PRIVILEGES";
       case Command.ReassignOwned _ -> "REASSIGN OWNED";
       case Command.GrantOrRevoke change -> change.isGrant() ? "GRANT" : "REVOKE";
       case Command.DefineUser define -> define.isNew() ? "CREATE ROLE" : "ALTER ROLE";
@@ -183,7 +214,7 @@ final class DefinitionExecutor {
     Consumer<DefinitionBatch> authorization =
         batch ->
             DefinitionAuthorizer.checkAdministrator(
-                UserDirectory.getAccount(CatalogReader.of(batch), caller.user()), "RESUME INGEST");
+                Privileges.readPrivileges(CatalogReader.of(batch), caller.user()), "RESUME INGEST");
     committer.accept(
         batch -> {
           notices.clear();
@@ -271,12 +302,16 @@ final class DefinitionExecutor {
     }
     switch (definition.command()) {
       case Command.SetRelationOwner set ->
-          Ownership.setOwner(
+          Ownership.changeOwner(
               batch,
               reader
                   .findRelation(set.tableName())
                   .orElseThrow(new TableReference(null, set.tableName())::createUndefinedError),
               UserDirectory.getRole(reader, set.ownerName()).name());
+      case Command.RenameTable move
+          when move.setsSchema()
+              && move.newName().equals(move.tableName())
+              && views.hasRelation(move.tableName()) -> {}
       case Command.AlterTable alter
           when views.findView(alter.tableName()).orElse(null) instanceof ViewDefinition view -> {
         if (!(alter instanceof Command.RenameTable rename)) {
@@ -293,6 +328,7 @@ final class DefinitionExecutor {
         views.checkNoView(create.name());
         TableDefinition table =
             createTable(batch, create, definition.reservedTableId(), privileges.getUser());
+        DefaultPrivileges.grantOnRelation(batch, authorizer, create.relationName());
         topicActionConsumer.accept(
             control -> control.prepareCreate(table, definition.topicEnd(), batch, noticeConsumer));
       }
@@ -344,7 +380,15 @@ final class DefinitionExecutor {
         }
         dropTable(batch, drop.name(), drop.cascades(), topicActionConsumer);
       }
-      case Command.CreateView create -> views.defineView(create, privileges);
+      case Command.CreateView create -> {
+        boolean isNew = views.findView(create.name()).isEmpty();
+        views.defineView(create, privileges);
+        if (isNew) {
+          DefaultPrivileges.grantOnRelation(batch, authorizer, create.relationName());
+        }
+      }
+      case Command.ChangeDefaultPrivileges change ->
+          DefaultPrivileges.changeGrants(batch, change, privileges.getUserName(), noticeConsumer);
       case Command.DropViews drop -> views.dropViews(drop);
       case Command.CreateSchema create -> {
         UserAccount owner =
@@ -354,9 +398,10 @@ final class DefinitionExecutor {
           return false;
         }
         SchemaDirectory.createSchema(batch, create.name(), owner.name());
+        DefaultPrivileges.grantOnSchema(batch, authorizer, create.name(), owner.name());
       }
       case Command.SetSchemaOwner set ->
-          SchemaDirectory.setOwner(
+          Ownership.changeOwner(
               batch,
               SchemaDirectory.getSchema(reader, set.name()),
               UserDirectory.getRole(reader, set.ownerName()).name());
@@ -381,7 +426,7 @@ final class DefinitionExecutor {
     return true;
   }
 
-  /** {@code reservedTableId} is empty for the built-in administrator, and during validation. */
+  /** {@code reservedTableId} is empty during validation, and unless {@link #needsTableId}. */
   private static TableDefinition createTable(
       DefinitionBatch batch,
       Command.CreateTable create,
@@ -420,6 +465,9 @@ final class DefinitionExecutor {
       Command.DropSchemas drop,
       Consumer<Consumer<IngestControl>> topicActionConsumer) {
     CatalogReader reader = CatalogReader.of(batch);
+    drop.names().stream()
+        .filter(name -> drop.ifExists() && SchemaDirectory.findSchema(reader, name).isEmpty())
+        .forEach(name -> batch.recordSkippedDrop(DefinitionKind.SCHEMA, name));
     List<SchemaDirectory.Schema> schemas =
         drop.names().stream()
             .distinct()

@@ -1,6 +1,7 @@
 package io.loglake.sql;
 
 import com.google.common.collect.Streams;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -12,12 +13,15 @@ import io.loglake.sql.parser.Command;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.pcollections.HashTreePSet;
+import org.pcollections.PSet;
 
 /**
  * Identifies the objects that a transaction's DDL binds in one batch. Each later statement and the
@@ -32,8 +36,8 @@ final class DefinitionTargets {
    */
   private OptionalLong lastCommittedViewId = OptionalLong.empty();
 
-  private final Set<String> createdUserNames = new HashSet<>();
-  private final Set<String> createdSchemaNames = new HashSet<>();
+  private PSet<String> createdUserNames = HashTreePSet.empty();
+  private PSet<String> createdSchemaNames = HashTreePSet.empty();
 
   /** The transaction's own columns get other field ids after another session's ADD COLUMN. */
   private final List<String> addedColumnIds = new ArrayList<>();
@@ -43,14 +47,33 @@ final class DefinitionTargets {
     this.batch = batch;
   }
 
+  DefinitionBatch getBatch() {
+    return batch;
+  }
+
+  /** See {@link CatalogSnapshot#copyValidationBatch}. */
+  Optional<DefinitionTargets> copyTo(CatalogSnapshot snapshot) {
+    return snapshot
+        .copyValidationBatch(batch)
+        .map(
+            batchCopy -> {
+              var copy = new DefinitionTargets(batchCopy);
+              copy.lastCommittedViewId = lastCommittedViewId;
+              copy.createdUserNames = createdUserNames;
+              copy.createdSchemaNames = createdSchemaNames;
+              copy.addedColumnIds.addAll(addedColumnIds);
+              return copy;
+            });
+  }
+
   /**
-   * Returns the ids of what {@code command} binds, or nothing if it is skipped.
+   * Returns the ids of what {@code definition} binds, or nothing if it is skipped.
    *
-   * @param application adds {@code command} to the batch, and returns false if it is skipped
+   * @param application adds {@code definition} to the batch, and returns false if it is skipped
    */
-  Optional<Set<String>> recordTargets(Command.Definition command, BooleanSupplier application) {
+  Optional<Set<String>> recordTargets(PendingDefinition definition, BooleanSupplier application) {
     Set<String> targetIds = new HashSet<>();
-    return visitTargets(command, application, targetIds::add)
+    return visitTargets(definition, application, targetIds::add)
         ? Optional.of(Set.copyOf(targetIds))
         : Optional.empty();
   }
@@ -58,7 +81,7 @@ final class DefinitionTargets {
   /** Runs {@code application}, and throws if {@code definition} binds an unrecorded object. */
   void checkTargets(PendingDefinition definition, BooleanSupplier application) {
     visitTargets(
-        definition.command(),
+        definition,
         application,
         targetId -> {
           if (!definition.targetIds().contains(targetId)) {
@@ -71,26 +94,46 @@ final class DefinitionTargets {
   }
 
   private boolean visitTargets(
-      Command.Definition command, BooleanSupplier application, Consumer<String> visitor) {
+      PendingDefinition definition, BooleanSupplier application, Consumer<String> visitor) {
+    Command.Definition command = definition.command();
     if (command instanceof Command.CreateView && lastCommittedViewId.isEmpty()) {
       lastCommittedViewId = OptionalLong.of(ViewDirectory.getLastViewId(batch));
     }
     streamTargetIds(command).forEach(visitor);
+    listDefaultGrants(command, definition.user().name())
+        .forEach(
+            grant -> visitor.accept("default/" + grant.privilege() + "/" + grant.granteeName()));
     boolean isApplied = application.getAsBoolean();
     if (command instanceof Command.CreateView create) {
       ViewDirectory.findView(batch, create.name()).orElseThrow().dependencies().stream()
           .map(this::formatDependency)
           .forEach(visitor);
     } else if (command instanceof Command.DefineUser define && define.isNew()) {
-      createdUserNames.add(define.name());
+      createdUserNames = createdUserNames.plus(define.name());
     } else if (command instanceof Command.CreateRole create) {
-      createdUserNames.add(create.name());
+      createdUserNames = createdUserNames.plus(create.name());
     } else if (command instanceof Command.CreateSchema create && isApplied) {
-      createdSchemaNames.add(create.name());
+      createdSchemaNames = createdSchemaNames.plus(create.name());
     } else if (command instanceof Command.AddColumn add && isApplied) {
       findColumnId(add.tableName(), add.column().name()).ifPresent(addedColumnIds::add);
     }
     return isApplied;
+  }
+
+  /** A new object must not get a default privilege that was added after its statement. */
+  private List<DefaultPrivileges.DefaultGrant> listDefaultGrants(
+      Command.Definition command, String userName) {
+    CatalogReader catalog = CatalogReader.of(batch);
+    return switch (command) {
+      case Command.CreateTable create ->
+          DefaultPrivileges.listRelationGrants(catalog, userName, create.relationName());
+      case Command.CreateView create ->
+          DefaultPrivileges.listRelationGrants(catalog, userName, create.relationName());
+      case Command.CreateSchema create ->
+          DefaultPrivileges.listSchemaGrants(
+              catalog, Objects.requireNonNullElse(create.ownerName(), userName));
+      default -> List.of();
+    };
   }
 
   private Stream<String> streamTargetIds(Command.Definition command) {
@@ -121,6 +164,11 @@ final class DefinitionTargets {
               streamUserIds(reassign.ownerNames()),
               streamUserIds(List.of(reassign.newOwnerName())),
               reassign.ownerNames().stream().flatMap(this::streamOwnedIds));
+      case Command.ChangeDefaultPrivileges change ->
+          Streams.concat(
+              streamUserIds(change.creatorNames()),
+              streamSchemaIds(change.schemaNames()),
+              streamUserIds(change.granteeNames()));
       case Command.ChangeSchemaGrants change ->
           Stream.concat(
               streamSchemaIds(change.schemaNames()), streamUserIds(change.granteeNames()));

@@ -14,7 +14,6 @@ import io.loglake.sql.parser.TableReference;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -50,7 +49,9 @@ final class GrantExecutor {
 
   private void changeMemberships(Command.ChangeMemberships command) {
     for (String roleName : command.roleNames()) {
-      UserAccount role = UserDirectory.getRole(catalog, roleName);
+      UserAccount role =
+          UserDirectory.findGrantableRole(catalog, roleName)
+              .orElseGet(() -> UserDirectory.getRole(catalog, roleName));
       // A member could replace a user's view, which reads with that user's privileges.
       if (role.canLogIn()) {
         throw new LogLakeException(
@@ -65,12 +66,8 @@ final class GrantExecutor {
               ErrorCode.INVALID_GRANT_OPERATION,
               "role \"%s\" is a member of role \"%s\"".formatted(roleName, name));
         }
-        UserAccount member = UserDirectory.getRole(catalog, name);
         putAccount(
-            member.withRoleNames(applyChange(member.roleNames(), Set.of(roleName), _ -> true)));
-        if (command.isGrant() && !member.isRestricted()) {
-          reportUnrestrictedUser(member);
-        }
+            UserDirectory.getRole(catalog, name).withMembership(roleName, command.isGrant()));
       }
     }
   }
@@ -87,7 +84,7 @@ final class GrantExecutor {
     Set<Long> schemaIds = listSchemaIds(catalog);
     for (String name : command.granteeNames()) {
       UserAccount account = UserDirectory.getRole(catalog, name);
-      if (!account.isRestricted() && command.privileges().contains(Command.SchemaPrivilege.USAGE)) {
+      if (command.privileges().contains(Command.SchemaPrivilege.USAGE)) {
         reportUnrestrictedUser(account);
       }
       putAccount(
@@ -148,12 +145,14 @@ final class GrantExecutor {
   }
 
   private UserAccount changeSelectGrants(UserAccount user, Grants named, Set<RelationId> existing) {
-    if (!user.isRestricted() && statement.isGrant()) {
-      reportUnrestrictedUser(user);
-      return user;
-    }
-    UserAccount account = user.isRestricted() ? user : restrictUser(user, named, existing);
-    Grants current = Objects.requireNonNull(account.grants());
+    UserAccount account =
+        !statement.isGrant()
+                && user.canLogIn()
+                && user.roleNames().contains(UserAccount.READ_ALL_DATA)
+            ? restrictUser(user, named, existing)
+            : user;
+    reportUnrestrictedUser(account);
+    Grants current = account.grants();
     return account.withGrants(
         Grants.of(
             applyChange(current.listRelations(), named.listRelations(), existing::contains),
@@ -167,11 +166,11 @@ final class GrantExecutor {
   }
 
   /**
-   * The first REVOKE restricts a read_only user to the schemas and tables that exist. It leaves no
+   * The first REVOKE restricts a read_only user to the schemas and tables that exist. It grants no
    * view, because a view would keep a table readable after a later REVOKE.
    */
   private UserAccount restrictUser(UserAccount user, Grants revoked, Set<RelationId> existing) {
-    if (!revoked.columns().isEmpty() || !authorizer.privileges().getUser().isAdmin()) {
+    if (!revoked.columns().isEmpty() || !authorizer.privileges().isAdmin()) {
       throw new LogLakeException(
           ErrorCode.INVALID_GRANT_OPERATION,
           "user \"%s\" has the role read_only and reads every table: an administrator must change its role to restricted first"
@@ -183,8 +182,14 @@ final class GrantExecutor {
     Set<SchemaGrant> schemaGrants = new HashSet<>(user.schemaGrants());
     listSchemaIds(catalog)
         .forEach(id -> schemaGrants.add(new SchemaGrant(Command.SchemaPrivilege.USAGE, id)));
-    return user.withSchemaGrants(schemaGrants)
-        .withGrants(Grants.of(Sets.filter(existing, relation -> !relation.isView()), Set.of()));
+    return user.withMembership(UserAccount.READ_ALL_DATA, false)
+        .withSchemaGrants(schemaGrants)
+        .withGrants(
+            Grants.of(
+                Sets.union(
+                    user.grants().listRelations(),
+                    Sets.filter(existing, relation -> !relation.isView())),
+                user.grants().columns()));
   }
 
   private void putAccount(UserAccount account) {
@@ -192,9 +197,12 @@ final class GrantExecutor {
   }
 
   private void reportUnrestrictedUser(UserAccount user) {
-    noticeConsumer.accept(
-        "user \"%s\" has the role %s and reads every table; grants apply to ROLE restricted"
-            .formatted(user.name(), user.getRoleName()));
+    var privileges = new Privileges(catalog, user);
+    if (!privileges.isRestricted()) {
+      noticeConsumer.accept(
+          "user \"%s\" has the role %s and reads every table; grants apply to ROLE restricted"
+              .formatted(user.name(), privileges.getRoleName()));
+    }
   }
 
   /** Adds or removes {@code named}. {@code isValid} discards the grants on dropped objects. */
@@ -221,7 +229,7 @@ final class GrantExecutor {
 
   /** Returns whether {@code role} has a grant on an object that exists. */
   static boolean hasGrants(DefinitionBatch batch, UserAccount role) {
-    Grants grants = Objects.requireNonNullElse(role.grants(), Grants.NONE);
+    Grants grants = role.grants();
     Set<RelationId> relations = new HashSet<>(grants.listRelations());
     grants.columns().forEach(grant -> relations.add(grant.relation()));
     role.writeGrants().forEach(grant -> relations.add(RelationId.ofTable(grant.tableId())));
@@ -231,7 +239,7 @@ final class GrantExecutor {
             .anyMatch(listSchemaIds(CatalogReader.of(batch))::contains);
   }
 
-  private static Set<Long> listSchemaIds(CatalogReader catalog) {
+  static Set<Long> listSchemaIds(CatalogReader catalog) {
     return SchemaDirectory.listSchemas(catalog).stream()
         .map(Schema::schemaId)
         .collect(Collectors.toSet());

@@ -216,7 +216,7 @@ final class ModificationPlanner {
 
   private Function<PlanRunner, Outcome> planRejectedRecordDelete(Command.Selection selection) {
     DefinitionAuthorizer.checkAdministrator(
-        environment.getUser(), "DELETE FROM system.rejected_records");
+        environment.getPrivileges().getLatest(), "DELETE FROM system.rejected_records");
     // The first names are those of RowIds.listColumns for TableSchema.REJECTED_RECORDS.
     BoundQuery query =
         bindSelection(

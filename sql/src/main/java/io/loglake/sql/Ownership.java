@@ -1,17 +1,20 @@
 package io.loglake.sql;
 
+import com.google.common.collect.Sets;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.DefinitionKind;
 import io.loglake.sql.binder.RelationId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * The owners of tables and views, each in the catalog property {@code owner/<kind>/<id>}. A
  * relation without that property belongs to the built-in administrator.
  */
 final class Ownership {
-  static final String KEY_PREFIX = "owner/";
+  static final String KEY_PREFIX = DefinitionKind.OWNER.qualifyName("");
 
   private Ownership() {}
 
@@ -23,6 +26,41 @@ final class Ownership {
     if (!getOwnerName(CatalogReader.of(batch), relation).equals(ownerName)) {
       batch.setProperty(
           formatKey(relation), ownerName.equals(UserDirectory.ADMIN_NAME) ? null : ownerName);
+    }
+  }
+
+  /** As in PostgreSQL, the previous owner keeps no grant of its own on {@code relation}. */
+  static void changeOwner(DefinitionBatch batch, RelationId relation, String ownerName) {
+    revokeOwnGrants(
+        batch,
+        getOwnerName(CatalogReader.of(batch), relation),
+        ownerName,
+        account -> account.withoutGrantsOn(relation));
+    setOwner(batch, relation, ownerName);
+  }
+
+  /** As {@link #changeOwner(DefinitionBatch, RelationId, String)}. */
+  static void changeOwner(DefinitionBatch batch, SchemaDirectory.Schema schema, String ownerName) {
+    SchemaDirectory.setOwner(batch, schema, ownerName);
+    revokeOwnGrants(
+        batch,
+        schema.ownerName(),
+        ownerName,
+        account ->
+            account.withSchemaGrants(
+                Sets.filter(
+                    account.schemaGrants(), grant -> grant.schemaId() != schema.schemaId())));
+  }
+
+  private static void revokeOwnGrants(
+      DefinitionBatch batch,
+      String previousName,
+      String newName,
+      UnaryOperator<UserAccount> revocation) {
+    if (!previousName.equals(newName)) {
+      UserDirectory.findStoredAccount(batch, previousName)
+          .map(revocation)
+          .ifPresent(account -> UserDirectory.putAccount(batch, account, false));
     }
   }
 
@@ -44,9 +82,8 @@ final class Ownership {
 
   static void reassignObjects(DefinitionBatch batch, String ownerName, String newOwnerName) {
     listOwnedRelations(batch, ownerName)
-        .forEach(relation -> setOwner(batch, relation, newOwnerName));
-    listOwnedSchemas(batch, ownerName)
-        .forEach(schema -> SchemaDirectory.setOwner(batch, schema, newOwnerName));
+        .forEach(relation -> changeOwner(batch, relation, newOwnerName));
+    listOwnedSchemas(batch, ownerName).forEach(schema -> changeOwner(batch, schema, newOwnerName));
   }
 
   static List<RelationId> listOwnedRelations(DefinitionBatch batch, String ownerName) {

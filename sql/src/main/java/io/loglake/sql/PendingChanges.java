@@ -266,6 +266,7 @@ final class PendingChanges {
       case Command.DropSchemas drop ->
           drop.names().stream().anyMatch(schemaName -> name.startsWith(schemaName + "."));
       case Command.GrantOrRevoke _,
+          Command.ChangeDefaultPrivileges _,
           Command.CreateSchema _,
           Command.SetSchemaOwner _,
           Command.CreateRole _,

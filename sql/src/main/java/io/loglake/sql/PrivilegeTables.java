@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -87,6 +86,39 @@ final class PrivilegeTables {
         environment ->
             Stream.concat(
                 streamSchemaPrivilegeRows(environment), streamRelationPrivilegeRows(environment)));
+    systemSchema.defineTable(
+        "default_privileges",
+        "creator_name text, schema_name text, object_type text, grantee_name text, privilege text",
+        Dependency.DEFINITIONS,
+        PrivilegeTables::streamDefaultPrivilegeRows);
+  }
+
+  /** A restricted user sees the defaults that its roles grant or receive. */
+  private static Stream<List<@Nullable Object>> streamDefaultPrivilegeRows(
+      StatementEnvironment environment) {
+    environment.recordReadableRelationListing();
+    Privileges viewer = environment.getPrivileges();
+    Map<Long, String> schemaNames =
+        SchemaDirectory.listSchemas(viewer.getCatalog()).stream()
+            .collect(Collectors.toMap(Schema::schemaId, Schema::name));
+    return environment.listAccounts().stream()
+        .map(UserAccount::name)
+        .flatMap(
+            creatorName ->
+                DefaultPrivileges.listGrants(viewer.getCatalog(), creatorName).stream()
+                    .filter(
+                        grant ->
+                            !viewer.isRestricted()
+                                || viewer.hasRole(creatorName)
+                                || viewer.hasRole(grant.granteeName()))
+                    .map(
+                        grant ->
+                            createRow(
+                                creatorName,
+                                schemaNames.get(grant.schemaId()),
+                                grant.isForSchemas() ? "schema" : "table",
+                                grant.granteeName(),
+                                grant.privilege())));
   }
 
   /** The OIDs are consecutive, so they change when a user or role is created or dropped. */
@@ -112,7 +144,7 @@ final class PrivilegeTables {
                 createRow(
                     account.name(),
                     roleOids.get(account.name()),
-                    account.getRoleName(),
+                    new Privileges(catalog, account).getRoleName(),
                     account.canLogIn(),
                     account.roleNames().stream().sorted().toList(),
                     List.copyOf(new Privileges(catalog, account).listRoleNames())));
@@ -224,7 +256,7 @@ final class PrivilegeTables {
   private static List<RelationGrant> listRelationGrants(
       UserAccount account, Map<RelationId, ListedRelation> relations) {
     List<RelationGrant> result = new ArrayList<>();
-    Grants grants = account.isRestricted() ? Objects.requireNonNull(account.grants()) : Grants.NONE;
+    Grants grants = account.grants();
     for (RelationId id : grants.listRelations()) {
       if (relations.get(id) instanceof ListedRelation relation) {
         result.add(new RelationGrant(account.name(), relation, null, SELECT));

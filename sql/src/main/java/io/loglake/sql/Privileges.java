@@ -2,6 +2,8 @@ package io.loglake.sql;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
+import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.RelationName;
@@ -78,12 +80,25 @@ public final class Privileges implements SelectPrivileges {
     return new Privileges(catalog, UserDirectory.getAccount(catalog, user));
   }
 
+  /** Reflects every acknowledged change. Blocks; throws {@code UNAVAILABLE} without a quorum. */
+  public static Privileges readLatestPrivileges(Catalog catalog, UserIdentity user) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      return readPrivileges(CatalogReader.of(snapshot), user);
+    }
+  }
+
+  public boolean isAdmin() {
+    return user.isAdmin();
+  }
+
+  /** Returns whether the user is neither an administrator nor a member of pg_read_all_data. */
   public boolean isRestricted() {
     return !readsAllData() || !testLatest(Privileges::readsAllData);
   }
 
   private boolean readsAllData() {
-    return !user.isRestricted();
+    return user.isAdmin()
+        || streamRoles().anyMatch(role -> role.roleNames().contains(UserAccount.READ_ALL_DATA));
   }
 
   @Override
@@ -184,6 +199,16 @@ public final class Privileges implements SelectPrivileges {
                         && listGrantedFieldIds(relation).contains(column.fieldId()));
   }
 
+  /** Returns the user's ROLE attribute. */
+  String getRoleName() {
+    return user.isAdmin() ? "admin" : isRestricted() ? "restricted" : "read_only";
+  }
+
+  /** A rejected record can have fields that are no column, so no grant covers its content. */
+  public boolean canReadRejectedContent(long tableId) {
+    return ownsRelation(RelationId.ofTable(tableId));
+  }
+
   boolean ownsRelation(RelationId relation) {
     return hasRole(Ownership.getOwnerName(catalog, relation))
         && testLatest(other -> other.ownsRelation(relation));
@@ -245,7 +270,7 @@ public final class Privileges implements SelectPrivileges {
   }
 
   private Stream<Grants> streamGrants() {
-    return streamRoles().flatMap(role -> Stream.ofNullable(role.grants()));
+    return streamRoles().map(UserAccount::grants);
   }
 
   private Map<String, UserAccount> collectRoles() {
@@ -254,7 +279,7 @@ public final class Privileges implements SelectPrivileges {
     while (queue.poll() instanceof UserAccount role) {
       if (rolesByName.putIfAbsent(role.name(), role) == null) {
         role.roleNames()
-            .forEach(name -> UserDirectory.findStoredAccount(catalog, name).ifPresent(queue::add));
+            .forEach(name -> UserDirectory.findGrantableRole(catalog, name).ifPresent(queue::add));
       }
     }
     return rolesByName;

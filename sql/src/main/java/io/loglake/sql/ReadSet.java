@@ -23,7 +23,10 @@ final class ReadSet {
 
   private final Map<Long, ViewDefinition> viewsById = new HashMap<>();
 
-  /** What each name stood for when IF EXISTS or IF NOT EXISTS skipped a statement on it. */
+  /**
+   * What each name stood for when IF EXISTS or IF NOT EXISTS skipped a statement on it, or the
+   * search path passed it.
+   */
   private final Map<String, String> skippedTargetsByName = new HashMap<>();
 
   /** The names that a query only required to be tables. */
@@ -91,6 +94,7 @@ final class ReadSet {
     hasReadRejectedRecords |= later.hasReadRejectedRecords;
     tableIds.addAll(later.tableIds);
     requiredTableNames.addAll(later.requiredTableNames);
+    later.skippedTargetsByName.forEach(skippedTargetsByName::putIfAbsent);
     later.tableIdsByName.forEach(tableIdsByName::putIfAbsent);
     later.viewsById.forEach(viewsById::putIfAbsent);
   }
@@ -141,8 +145,9 @@ final class ReadSet {
   void checkSameUsers(CatalogSnapshot snapshot, DefinitionBatch batch) {
     DefinitionBatch read = snapshot.createValidationBatch();
     if ((hasListedUsers
-            && !read.findProperties(UserAccount.KEY_PREFIX)
-                .equals(batch.findProperties(UserAccount.KEY_PREFIX)))
+            && Stream.of(UserAccount.KEY_PREFIX, DefaultPrivileges.KEY_PREFIX)
+                .anyMatch(
+                    prefix -> !read.findProperties(prefix).equals(batch.findProperties(prefix))))
         || userNames.stream()
             .map(name -> UserAccount.KEY_PREFIX + name)
             .anyMatch(key -> !read.findProperty(key).equals(batch.findProperty(key)))) {

@@ -23,6 +23,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,14 +61,11 @@ final class RejectedRecordStream implements BatchStream {
     }
   }
 
-  /**
-   * With {@code isRestricted}, the reasons and payloads of a table with a dropped column are null,
-   * because they can hold its values.
-   */
+  /** The reasons and payloads are null unless {@code showsContent} accepts the table id. */
   RejectedRecordStream(
       ObjectStore store,
       List<TableSnapshot> tables,
-      boolean isRestricted,
+      LongPredicate showsContent,
       List<Integer> columnIndexes,
       QueryContext context) {
     this.store = store;
@@ -92,8 +90,7 @@ final class RejectedRecordStream implements BatchStream {
                                 new RejectedFile(
                                     table.getDefinition().name(),
                                     file,
-                                    isRestricted
-                                        && table.getDefinition().schema().hasDroppedColumn())))
+                                    !showsContent.test(table.getDefinition().tableId()))))
             .iterator();
   }
 

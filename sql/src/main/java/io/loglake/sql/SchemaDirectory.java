@@ -2,6 +2,8 @@ package io.loglake.sql;
 
 import com.google.common.collect.MapMaker;
 import io.loglake.catalog.DefinitionBatch;
+import io.loglake.catalog.DefinitionKind;
+import io.loglake.catalog.PropertyLimit;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
@@ -23,7 +25,8 @@ final class SchemaDirectory {
   /** These hold no stored relations, and every user may use them. */
   static final Set<String> SYSTEM_NAMES = Set.of("pg_catalog", "system", "information_schema");
 
-  static final String KEY_PREFIX = "schema/";
+  static final String KEY_PREFIX = DefinitionKind.SCHEMA.qualifyName("");
+  private static final PropertyLimit LIMIT = new PropertyLimit(KEY_PREFIX, "schemas", 8 << 20);
   private static final String LAST_ID_KEY = "last-schema-id";
   private static final int MAX_NAME_LENGTH = 63;
 
@@ -142,8 +145,10 @@ final class SchemaDirectory {
   }
 
   private static void putSchema(DefinitionBatch batch, Schema schema) {
-    batch.setProperty(
-        KEY_PREFIX + schema.name(), new String(Json.encode(schema), StandardCharsets.UTF_8));
+    LIMIT.setProperties(
+        batch,
+        Map.of(
+            KEY_PREFIX + schema.name(), new String(Json.encode(schema), StandardCharsets.UTF_8)));
   }
 
   private static Schema decodeSchema(String json) {

@@ -23,8 +23,10 @@ final class SearchPath implements NameResolver {
   private final Privileges privileges;
   private final CatalogReader catalog;
   private final Predicate<String> existsInSnapshot;
+  private final List<String> configuredNames;
   private final List<String> schemaNames;
   private final List<String> skipNotices = new ArrayList<>();
+  private final List<String> reportedNames = new ArrayList<>();
 
   SearchPath(Privileges privileges, String setting) {
     this(privileges, setting, _ -> false);
@@ -35,12 +37,16 @@ final class SearchPath implements NameResolver {
     this.privileges = privileges;
     this.existsInSnapshot = existsInSnapshot;
     catalog = privileges.getCatalog();
-    schemaNames =
-        parseSetting(setting).stream()
-            .map(name -> name.equals("$user") ? privileges.getUserName() : name)
-            .distinct()
-            .filter(this::isUsableSchema)
-            .toList();
+    configuredNames = listConfiguredNames(setting, privileges.getUserName());
+    schemaNames = configuredNames.stream().filter(this::isUsableSchema).toList();
+  }
+
+  /** Returns the schemas that {@code setting} names for a user, whether they exist or not. */
+  static List<String> listConfiguredNames(String setting, String userName) {
+    return parseSetting(setting).stream()
+        .map(name -> name.equals("$user") ? userName : name)
+        .distinct()
+        .toList();
   }
 
   /** Returns the names in {@code setting}, or throws {@code INVALID_PARAMETER_VALUE}. */
@@ -99,6 +105,22 @@ final class SearchPath implements NameResolver {
         reference.schemaName() instanceof String schemaName && !isUsableSchema(schemaName)
             ? SkipNotices.describeMissing("schema", schemaName)
             : SkipNotices.describeMissing(kind, reference.name()));
+  }
+
+  @Override
+  public Optional<RelationName> findDropTarget(TableReference reference) {
+    Optional<RelationName> target =
+        Optional.ofNullable(reference.schemaName())
+            .or(() -> configuredNames.stream().findFirst())
+            .map(schemaName -> new RelationName(schemaName, reference.name()))
+            .filter(name -> !hasSchema(name.schemaName()) && !mayExist(name));
+    target.ifPresent(name -> reportedNames.add(name.toCatalogName()));
+    return target;
+  }
+
+  /** Returns the catalog names of the drop targets that {@link #getSkipNotices} covers. */
+  List<String> getReportedNames() {
+    return reportedNames;
   }
 
   List<String> getSkipNotices() {

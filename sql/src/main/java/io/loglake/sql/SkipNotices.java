@@ -18,10 +18,13 @@ final class SkipNotices {
 
   /**
    * {@code catalog} has the definitions before {@code definition}. The result is valid only if that
-   * succeeds, which with an existing or missing target requires the clause.
+   * succeeds, which with an existing or missing target requires the clause. {@code reportedNames}
+   * already have a notice.
    */
-  static List<String> listNotices(CatalogReader catalog, Command.Definition definition) {
-    Predicate<String> hasRelation = name -> catalog.findRelation(name).isPresent();
+  static List<String> listNotices(
+      CatalogReader catalog, Command.Definition definition, List<String> reportedNames) {
+    Predicate<String> hasRelation =
+        name -> reportedNames.contains(name) || catalog.findRelation(name).isPresent();
     Predicate<String> hasSchema = name -> SchemaDirectory.findSchema(catalog, name).isPresent();
     return switch (definition) {
       case Command.CreateTable create when hasRelation.test(create.name()) ->

@@ -281,10 +281,19 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
 
   @Override
   public Optional<RelationName> findName(TableReference reference) {
-    return reference.schemaName() instanceof String schemaName
-            && SchemaDirectory.SYSTEM_NAMES.contains(schemaName)
-        ? Optional.empty()
-        : getNameResolver().findName(reference);
+    if (reference.schemaName() instanceof String schemaName
+        && SchemaDirectory.SYSTEM_NAMES.contains(schemaName)) {
+      return Optional.empty();
+    }
+    Optional<RelationName> name = getNameResolver().findName(reference);
+    if (transactionSnapshot instanceof CatalogSnapshot first && reference.schemaName() == null) {
+      // A later relation in an earlier schema of the search path would change the name's meaning.
+      SearchPath.listConfiguredNames(searchPath, user.name()).stream()
+          .map(schemaName -> new RelationName(schemaName, reference.name()))
+          .takeWhile(candidate -> !name.equals(Optional.of(candidate)))
+          .forEach(candidate -> reads.addSkippedTarget(first, candidate.toCatalogName()));
+    }
+    return name;
   }
 
   @Override
@@ -298,7 +307,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   }
 
   String setParameter(String name, @Nullable String value, boolean isLocal) {
-    return commands.executeSetConfig(name, value, isLocal, user);
+    return commands.executeSetConfig(name, value, isLocal);
   }
 
   List<String> listCursorNames() {
@@ -329,11 +338,17 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     transaction.beginStatement(startTimeMillis);
     transaction.recordQuery(this::getLatestSnapshot);
     reads = transaction.adoptReads(reads);
-    if (transaction.findSnapshot().orElse(null) instanceof CatalogSnapshot first) {
+    if (transactionSnapshot == null
+        && transaction.findSnapshot().orElse(null) instanceof CatalogSnapshot first) {
       transactionSnapshot = first;
       privileges = null;
       nameResolver = null;
     }
+  }
+
+  /** Needs no catalog quorum for an administrator. */
+  boolean isRestricted() {
+    return !user.isAdmin() && getPrivileges().isRestricted();
   }
 
   UserAccount getUser() {
@@ -435,7 +450,7 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     CatalogSnapshot current = snapshot;
     if (current == null) {
       if (pinnedSnapshotId.isPresent()) {
-        CommandExecutor.checkSnapshotPrivilege(user);
+        CommandExecutor.checkSnapshotPrivilege(getPrivileges().getLatest());
         current = service.getCatalog().openSnapshot(pinnedSnapshotId.getAsLong());
       } else if (transactionSnapshot instanceof CatalogSnapshot first) {
         current = service.getCatalog().openSnapshot(first.getSnapshotId());

@@ -83,7 +83,7 @@ final class SystemSchema {
   private static Relation bindSource(
       Table table, StatementEnvironment environment, List<ColumnReference> outputs) {
     if (table.dependency().readsSnapshot()) {
-      var _ = environment.getDefinitionSnapshot();
+      var _ = environment.getPrivileges();
     }
     Relation.Source source = table.source().apply(environment, outputs);
     return new Relation.Source(

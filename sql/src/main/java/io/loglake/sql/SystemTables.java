@@ -145,7 +145,8 @@ final class SystemTables {
                     user ->
                         createRow(
                             user.name(),
-                            user.getRoleName(),
+                            new Privileges(environment.getPrivileges().getCatalog(), user)
+                                .getRoleName(),
                             user.maxConcurrentQueries() == 0 ? null : user.maxConcurrentQueries(),
                             user.timeLimitMillis() == 0 ? null : user.timeLimitMillis(),
                             user.memoryLimitBytes() == 0 ? null : user.memoryLimitBytes())));
@@ -190,7 +191,7 @@ final class SystemTables {
                     new RejectedRecordStream(
                         objectStore,
                         environment.readRejectedRecordTables(),
-                        environment.getUser().isRestricted(),
+                        environment.getPrivileges()::canReadRejectedContent,
                         indexes,
                         Cancellation.CONTEXT.get())));
   }
@@ -204,7 +205,7 @@ final class SystemTables {
         environment ->
             sessions
                 .listQueries(maxFinishedCount, environment::reserveMemory)
-                .map(query -> describeQuery(query, environment.getUser())));
+                .map(query -> describeQuery(query, environment)));
   }
 
   Optional<BoundQuery> findTable(
@@ -270,10 +271,11 @@ final class SystemTables {
    * sees counters only of its own queries that read no hidden value.
    */
   private static List<@Nullable Object> describeQuery(
-      QueryRegistry.QuerySummary query, UserAccount viewer) {
+      QueryRegistry.QuerySummary query, StatementEnvironment environment) {
+    UserAccount viewer = environment.getUser();
     boolean isOwnQuery = viewer.getIdentity().equals(query.getUser());
     boolean showsText = viewer.isAdmin() || isOwnQuery;
-    boolean showsCounts = !viewer.isRestricted() || (isOwnQuery && !query.readsHiddenValues());
+    boolean showsCounts = !environment.isRestricted() || (isOwnQuery && !query.readsHiddenValues());
     return createRow(
         query.queryId(),
         query.userName(),
@@ -297,7 +299,7 @@ final class SystemTables {
   /** Keeps the rows about tables that the user may read. Names are reused, and ids are not. */
   private static <T> Stream<T> filterByTable(
       StatementEnvironment environment, List<T> rows, ToLongFunction<T> tableId) {
-    if (!environment.getUser().isRestricted()) {
+    if (!environment.isRestricted()) {
       return rows.stream();
     }
     Privileges reader = environment.getPrivileges();

@@ -307,13 +307,10 @@ final class Transaction {
         service
             .getDefinitions()
             .executeDefinition(
+                latest,
                 definition,
                 caller,
-                batch -> {
-                  if (!binder.apply(batch).equals(Optional.of(definition))) {
-                    throw createNameConflictError(tag);
-                  }
-                });
+                batch -> binder.apply(batch).equals(Optional.of(definition)));
       }
     }
     notices.addAll(skipNotices);
@@ -331,7 +328,7 @@ final class Transaction {
     if (!(command instanceof Command.Definition definition)) {
       return Optional.empty();
     }
-    skipNotices.addAll(SkipNotices.listNotices(catalog, definition));
+    skipNotices.addAll(SkipNotices.listNotices(catalog, definition, searchPath.getReportedNames()));
     return Optional.of(
         definition instanceof Command.CreateView create
             ? create.withSettings(parameters.getTimeZone(), parameters.getSearchPath())
@@ -352,13 +349,6 @@ final class Transaction {
     }
   }
 
-  private static LogLakeException createNameConflictError(String tag) {
-    return new LogLakeException(
-        ErrorCode.SERIALIZATION_FAILURE,
-        "%s depends on another session's change after the transaction's snapshot; retry the transaction"
-            .formatted(tag));
-  }
-
   private void addDefinition(
       CatalogSnapshot latest,
       String tag,
@@ -367,7 +357,7 @@ final class Transaction {
     if (firstSnapshot != null
         && !isApplicable(previewDefinitions(snapshot), binder)
         && isApplicable(previewDefinitions(latest), binder)) {
-      throw createNameConflictError(tag);
+      throw DefinitionExecutor.createBindingConflictError(tag);
     }
     binder
         .apply(previewDefinitions(snapshot))

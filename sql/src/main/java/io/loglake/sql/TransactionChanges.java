@@ -34,6 +34,7 @@ final class TransactionChanges {
   private final LongConsumer definitionMemory;
   private final PendingChanges pending = new PendingChanges();
   private final SequencedSet<Command.Definition> skippedDrops = new LinkedHashSet<>();
+  private final DefinitionPreviews previews;
   private boolean hasSkippedDefinition;
   private volatile @Nullable WriteMemory writeMemory;
 
@@ -41,6 +42,7 @@ final class TransactionChanges {
   TransactionChanges(SqlService service, UserIdentity identity, LongConsumer definitionMemory) {
     this.identity = identity;
     this.service = service;
+    previews = new DefinitionPreviews(service.getDefinitions());
     this.definitionMemory = definitionMemory;
   }
 
@@ -100,13 +102,7 @@ final class TransactionChanges {
 
   /** Returns the definitions of {@code snapshot} after the pending DDL. */
   DefinitionBatch previewDefinitions(CatalogSnapshot snapshot) {
-    return replayDefinitions(snapshot.createValidationBatch(), pending.getDefinitions());
-  }
-
-  private DefinitionBatch replayDefinitions(
-      DefinitionBatch batch, List<PendingDefinition> definitions) {
-    service.getDefinitions().replayDefinitions(batch, definitions);
-    return batch;
+    return previews.openPreview(snapshot, pending.getDefinitions()).getBatch();
   }
 
   /** Binds {@code command} against {@code snapshot} and the pending DDL. */
@@ -114,7 +110,8 @@ final class TransactionChanges {
     Transaction.checkEntryCount(pending.getDefinitions(), "DDL statements");
     service
         .getDefinitions()
-        .validateDefinition(snapshot, pending.getDefinitions(), command, identity)
+        .validateDefinition(
+            previews.openPreview(snapshot, pending.getDefinitions()), command, identity)
         .ifPresentOrElse(
             definition -> {
               definitionMemory.accept(estimateBytes(definition));
@@ -125,7 +122,9 @@ final class TransactionChanges {
 
   private void recordSkippedDefinition(Command.Definition command) {
     hasSkippedDefinition = true;
-    if ((command instanceof Command.DropTable || command instanceof Command.DropUser)
+    if ((command instanceof Command.DropTable
+            || command instanceof Command.DropUser
+            || command instanceof Command.DropSchemas)
         && skippedDrops.size() <= DefinitionBatch.MAX_SKIPPED_DROP_COUNT) {
       skippedDrops.add(command);
     }
@@ -137,6 +136,8 @@ final class TransactionChanges {
         batch.recordSkippedDrop(DefinitionKind.TABLE, drop.name());
       } else if (command instanceof Command.DropUser drop) {
         batch.recordSkippedDrop(DefinitionKind.USER, drop.name());
+      } else if (command instanceof Command.DropSchemas drop) {
+        drop.names().forEach(name -> batch.recordSkippedDrop(DefinitionKind.SCHEMA, name));
       }
     }
   }
@@ -209,6 +210,7 @@ final class TransactionChanges {
     while (getEntryCount() > entryCount) {
       if (pending.removeLastEntry() instanceof PendingDefinition definition) {
         definitionMemory.accept(-estimateBytes(definition));
+        previews.clearPreviews();
       }
     }
     if (pending.hasWrites()) {
@@ -278,7 +280,11 @@ final class TransactionChanges {
           pending.mergeWrites(
               definitions -> {
                 DefinitionBatch preview = service.getCatalog().createValidationBatch();
-                requirements.apply(batch -> replayDefinitions(batch, definitions)).accept(preview);
+                requirements
+                    .apply(
+                        batch ->
+                            executor.replayDefinitions(new DefinitionTargets(batch), definitions))
+                    .accept(preview);
                 return preview;
               });
       reserveWriteBytes(getWriteSize().heapBytes() + getWriteSize().estimateCommitBytes(writes));

@@ -2,18 +2,20 @@ package io.loglake.sql;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.MapMaker;
+import com.google.common.collect.Sets;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
+import io.loglake.sql.binder.RelationId;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
 
 /**
  * A user or a role, stored as JSON in the catalog property {@code user/<name>}.
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeLimitMillis the ceiling of {@code statement_timeout}, or 0 for none
  * @param memoryLimitBytes the heap of one query on one node, or 0 for {@code query.max_memory}
  * @param userId random and fixed at CREATE USER, or 0 if the stored record has none
- * @param grants what a restricted user may read, or null for a user who reads everything
+ * @param grants a stored record without them is that of a member of {@link #READ_ALL_DATA}
  * @param roleNames the roles of which this user or role is a direct member
  */
 public record UserAccount(
@@ -36,7 +38,7 @@ public record UserAccount(
     long timeLimitMillis,
     long memoryLimitBytes,
     long userId,
-    @Nullable Grants grants,
+    Grants grants,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<WriteGrant> writeGrants,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<SchemaGrant> schemaGrants,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> roleNames) {
@@ -48,6 +50,9 @@ public record UserAccount(
 
   public static final String KEY_PREFIX = "user/";
 
+  /** The built-in role whose members read every table, view and schema. */
+  static final String READ_ALL_DATA = "pg_read_all_data";
+
   /** Keyed by identity: an entry lasts until the catalog replaces its property. */
   private static final Map<String, UserAccount> DECODED_ACCOUNTS =
       new MapMaker().weakKeys().makeMap();
@@ -56,12 +61,27 @@ public record UserAccount(
     schemaGrants = Objects.requireNonNullElse(schemaGrants, Set.of());
     roleNames = Objects.requireNonNullElse(roleNames, Set.of());
     writeGrants = Objects.requireNonNullElse(writeGrants, Set.of());
+    if (grants == null) {
+      grants = Grants.NONE;
+      roleNames = Sets.union(roleNames, Set.of(READ_ALL_DATA)).immutableCopy();
+    }
   }
 
   /** Returns an account without a password, limits or grants. */
   static UserAccount createEmpty(String name, long userId, boolean isAdmin) {
     return new UserAccount(
-        FORMAT_VERSION, name, "", isAdmin, 0, 0, 0, userId, null, Set.of(), Set.of(), Set.of());
+        FORMAT_VERSION,
+        name,
+        "",
+        isAdmin,
+        0,
+        0,
+        0,
+        userId,
+        Grants.NONE,
+        Set.of(),
+        Set.of(),
+        Set.of());
   }
 
   /** Returns the user from the catalog's local replica. */
@@ -95,16 +115,8 @@ public record UserAccount(
     return new UserIdentity(name, userId);
   }
 
-  public boolean isRestricted() {
-    return !isAdmin && grants != null;
-  }
-
   boolean canLogIn() {
     return isAdmin || !scramVerifier.isEmpty();
-  }
-
-  String getRoleName() {
-    return isAdmin ? "admin" : isRestricted() ? "restricted" : "read_only";
   }
 
   UserAccount withGrants(Grants newGrants) {
@@ -119,12 +131,28 @@ public record UserAccount(
     return withPrivileges(grants, writeGrants, newGrants, roleNames);
   }
 
-  UserAccount withRoleNames(Set<String> newNames) {
+  UserAccount withoutGrantsOn(RelationId relation) {
+    return withGrants(
+            Grants.of(
+                Sets.difference(grants.listRelations(), Set.of(relation)),
+                Sets.filter(grants.columns(), grant -> !grant.relation().equals(relation))))
+        .withWriteGrants(
+            Sets.filter(
+                writeGrants, grant -> !RelationId.ofTable(grant.tableId()).equals(relation)));
+  }
+
+  UserAccount withMembership(String roleName, boolean isMember) {
+    Set<String> newNames = new TreeSet<>(roleNames);
+    if (isMember) {
+      newNames.add(roleName);
+    } else {
+      newNames.remove(roleName);
+    }
     return withPrivileges(grants, writeGrants, schemaGrants, newNames);
   }
 
   private UserAccount withPrivileges(
-      @Nullable Grants newGrants,
+      Grants newGrants,
       Set<WriteGrant> newWriteGrants,
       Set<SchemaGrant> newSchemaGrants,
       Set<String> newRoleNames) {

@@ -1,6 +1,5 @@
 package io.loglake.sql;
 
-import com.google.common.collect.Sets;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.DefinitionKind;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class UserDirectory {
   static final String ADMIN_NAME = "admin";
   private static final UserAccount ADMIN = UserAccount.createEmpty(ADMIN_NAME, 0, true);
+  static final UserAccount READ_ALL_DATA =
+      UserAccount.createEmpty(UserAccount.READ_ALL_DATA, 0, false);
   private static final PropertyLimit LIMIT =
       new PropertyLimit(UserAccount.KEY_PREFIX, "users and grants", 32 << 20);
   private static final int MAX_PASSWORD_LENGTH = 1024;
@@ -64,7 +64,19 @@ final class UserDirectory {
   static UserAccount getRole(CatalogReader catalog, String name) {
     return name.equals(ADMIN_NAME)
         ? ADMIN
-        : findStoredAccount(catalog, name).orElseThrow(() -> createUndefinedUserError(name));
+        : findStoredAccount(catalog, name)
+            .orElseThrow(
+                () ->
+                    name.equals(UserAccount.READ_ALL_DATA)
+                        ? createReservedNameError(name)
+                        : createUndefinedUserError(name));
+  }
+
+  /** As {@link #findStoredAccount}, with the built-in role. */
+  static Optional<UserAccount> findGrantableRole(CatalogReader catalog, String name) {
+    return name.equals(UserAccount.READ_ALL_DATA)
+        ? Optional.of(READ_ALL_DATA)
+        : findStoredAccount(catalog, name);
   }
 
   private static UserAccount resolveAccount(
@@ -83,7 +95,7 @@ final class UserDirectory {
 
   static List<UserAccount> listAccounts(CatalogReader catalog) {
     return Stream.concat(
-            Stream.of(ADMIN),
+            Stream.of(ADMIN, READ_ALL_DATA),
             catalog.findProperties(UserAccount.KEY_PREFIX).values().stream()
                 .map(UserAccount::decode))
         .toList();
@@ -103,6 +115,9 @@ final class UserDirectory {
 
   static void validateCommand(Command.DefineUser command, boolean userExists) {
     validateName(command.name());
+    if (command.isNew() && command.name().equals(UserAccount.READ_ALL_DATA)) {
+      throw createReservedNameError(command.name());
+    }
     if (command.isNew() && command.password() == null) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE, "CREATE USER requires PASSWORD");
@@ -150,6 +165,11 @@ final class UserDirectory {
                     .formatted(command.name()));
           }
           UserAccount base = current == null ? createAccount(command.name()) : current;
+          if (command.isRestricted() instanceof Boolean isRestricted) {
+            base =
+                base.withMembership(UserAccount.READ_ALL_DATA, !isRestricted)
+                    .withGrants(isRestricted ? base.grants() : Grants.NONE);
+          }
           return new UserAccount(
               UserAccount.FORMAT_VERSION,
               command.name(),
@@ -160,25 +180,33 @@ final class UserDirectory {
               Objects.requireNonNullElse(command.timeLimitMillis(), base.timeLimitMillis()),
               Objects.requireNonNullElse(command.memoryLimitBytes(), base.memoryLimitBytes()),
               base.userId(),
-              Objects.requireNonNullElse(command.isRestricted(), base.grants() != null)
-                  ? Objects.requireNonNullElse(base.grants(), Grants.NONE)
-                  : null,
+              base.grants(),
               base.writeGrants(),
               base.schemaGrants(),
               base.roleNames());
         });
+    if (Boolean.TRUE.equals(command.isRestricted())) {
+      CatalogReader reader = CatalogReader.of(batch);
+      if (!new Privileges(reader, getRole(reader, command.name())).isRestricted()
+          && !getRole(reader, command.name()).isAdmin()) {
+        throw new SqlException(
+            ErrorCode.INVALID_GRANT_OPERATION,
+            "user \"%s\" inherits pg_read_all_data from one of its roles".formatted(command.name()),
+            0,
+            "Revoke that role first. system.roles lists the memberships.");
+      }
+    }
   }
 
   static void createRole(DefinitionBatch batch, String name) {
     validateName(name);
     if (name.equals("public") || name.equals("none") || name.startsWith("pg_")) {
-      throw new LogLakeException(
-          ErrorCode.RESERVED_NAME, "role name \"%s\" is reserved".formatted(name));
+      throw createReservedNameError(name);
     }
     if (findStoredAccount(batch, name).isPresent()) {
       throw createDuplicateError(name);
     }
-    putAccount(batch, createAccount(name).withGrants(Grants.NONE), true);
+    putAccount(batch, createAccount(name), true);
   }
 
   /** The built-in administrator has every privilege and is not stored. */
@@ -192,6 +220,9 @@ final class UserDirectory {
   static boolean dropUser(DefinitionBatch batch, Command.DropUser command) {
     String name = command.name();
     UserAccount account = findStoredAccount(batch, name).orElse(null);
+    if (account == null && name.equals(UserAccount.READ_ALL_DATA)) {
+      throw createReservedNameError(name);
+    }
     validateCommand(command, account != null);
     if (account == null) {
       batch.recordSkippedDrop(DefinitionKind.USER, name);
@@ -205,16 +236,21 @@ final class UserDirectory {
       throw createDependencyError(
           name, "owns a schema, table or view", "Drop them, or use REASSIGN OWNED.");
     }
-    if (!account.canLogIn() && GrantExecutor.hasGrants(batch, account)) {
-      throw createDependencyError(
-          name, "has privileges", "Revoke those that system.privileges lists.");
-    }
-    for (UserAccount member : listAccounts(CatalogReader.of(batch))) {
-      if (member.roleNames().contains(name)) {
-        putAccount(
-            batch, member.withRoleNames(Sets.difference(member.roleNames(), Set.of(name))), false);
+    if (!account.canLogIn()) {
+      if (GrantExecutor.hasGrants(batch, account)
+          || DefaultPrivileges.refersTo(CatalogReader.of(batch), name)) {
+        throw createDependencyError(
+            name,
+            "has privileges",
+            "Revoke those that system.privileges and system.default_privileges list.");
+      }
+      for (UserAccount member : listAccounts(CatalogReader.of(batch))) {
+        if (member.roleNames().contains(name)) {
+          putAccount(batch, member.withMembership(name, false), false);
+        }
       }
     }
+    DefaultPrivileges.deleteReferences(batch, name);
     updateAccount(batch, name, false, _ -> null);
     return true;
   }
@@ -277,6 +313,11 @@ final class UserDirectory {
   private static LogLakeException createUndefinedUserError(String name) {
     return new LogLakeException(
         ErrorCode.UNDEFINED_OBJECT, "role or user \"" + name + "\" does not exist");
+  }
+
+  private static LogLakeException createReservedNameError(String name) {
+    return new LogLakeException(
+        ErrorCode.RESERVED_NAME, "role name \"%s\" is reserved".formatted(name));
   }
 
   private static LogLakeException createDuplicateError(String name) {

@@ -193,7 +193,7 @@ class GrantTest {
   @Test
   void refusesEveryWayToPinASnapshotToARestrictedUser() {
     String snapshotId = fixture.queryRows("SELECT current_snapshot_id('events')").getFirst();
-    fixture.queryRows("CREATE USER guest PASSWORD 'secret'");
+    fixture.queryRows("CREATE USER guest PASSWORD 'secret' ROLE read_only");
     SqlSession pinned = fixture.service.openSession("guest", Map.of("snapshot_id", snapshotId));
     assertThat(SqlFixture.queryRows(pinned, "TABLE events")).hasSize(10);
     fixture.queryRows("ALTER USER guest ROLE restricted");

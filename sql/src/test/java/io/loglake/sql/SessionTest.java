@@ -195,7 +195,7 @@ final class SessionTest {
 
   @Test
   void enforcesRolesAndQueryLimits() {
-    fixture.queryRows("CREATE USER ann PASSWORD 'hunter2' QUERY LIMIT 1");
+    fixture.queryRows("CREATE USER ann PASSWORD 'hunter2' ROLE read_only QUERY LIMIT 1");
     SqlSession ann = fixture.service.openSession("ann", Map.of());
     for (String sql :
         List.of(
@@ -276,10 +276,13 @@ final class SessionTest {
     SqlSession restricted = fixture.service.openSession("ann", Map.of());
     String sql =
         "SELECT count(source_offset), count(reason), count(payload) FROM system.rejected_records";
-    assertThat(SqlFixture.queryRows(restricted, sql)).containsExactly("1|1|1");
-    fixture.queryRows("ALTER TABLE events DROP COLUMN amount");
     assertThat(SqlFixture.queryRows(restricted, sql)).containsExactly("1|0|0");
-    assertThat(fixture.queryRows(sql)).containsExactly("1|1|1");
+    assertThat(SqlFixture.queryRows(restricted, sql + " WHERE reason = 'malformed'"))
+        .containsExactly("0|0|0");
+    fixture.queryRows("GRANT pg_read_all_data TO ann");
+    assertThat(SqlFixture.queryRows(restricted, sql)).containsExactly("1|0|0");
+    fixture.queryRows("ALTER TABLE events OWNER TO ann");
+    assertThat(SqlFixture.queryRows(restricted, sql)).containsExactly("1|1|1");
   }
 
   @Test

@@ -12,7 +12,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Statements that IF EXISTS skips must reach the catalog, so that a restore cannot undo them. */
 final class SkippedDefinitionTest {
   private static final List<String> DROPS =
-      List.of("DROP TABLE IF EXISTS t", "DROP VIEW IF EXISTS v", "DROP USER IF EXISTS ada");
+      List.of(
+          "DROP TABLE IF EXISTS t",
+          "DROP VIEW IF EXISTS v",
+          "DROP SCHEMA IF EXISTS s",
+          "DROP TABLE IF EXISTS s.t",
+          "DROP VIEW IF EXISTS s.v",
+          "DROP USER IF EXISTS ada");
 
   private final SqlFixture fixture = new SqlFixture();
 
@@ -24,7 +30,9 @@ final class SkippedDefinitionTest {
           .forEach(fixture::queryRows);
     }
 
-    assertThat(listSkippedNames()).containsExactlyInAnyOrder("table/t", "view/v", "user/ada");
+    assertThat(listSkippedNames())
+        .containsExactlyInAnyOrder(
+            "table/t", "view/v", "schema/s", "table/s.t", "view/s.v", "user/ada");
   }
 
   @Test

@@ -67,7 +67,7 @@ final class StatementLifecycleTest {
   @Test
   void releasesTheSnapshotOfAnUnreadDeferredQueryAtTheTimeLimit() {
     fixture.queryRows("TABLE events");
-    fixture.queryRows("CREATE USER ada PASSWORD 'secret' TIME LIMIT '2s'");
+    fixture.queryRows("CREATE USER ada PASSWORD 'secret' ROLE read_only TIME LIMIT '2s'");
     SqlSession limited = service.openSession("ada", Map.of());
 
     SqlSession.Result result =

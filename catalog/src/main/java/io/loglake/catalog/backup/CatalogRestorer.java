@@ -2,6 +2,7 @@ package io.loglake.catalog.backup;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
+import io.loglake.catalog.DefinitionKind;
 import io.loglake.catalog.Incarnation;
 import io.loglake.catalog.RestoreOptions;
 import io.loglake.catalog.state.CatalogCodec;
@@ -25,12 +26,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Loads a backup into a catalog, which becomes the owner of the backup's objects. */
 public final class CatalogRestorer {
   private static final int PART_BYTES = 1 << 20;
-  private static final List<String> DEFINITION_KEY_PREFIXES = List.of("user/", "view/");
+  private static final List<String> DEFINITION_KEY_PREFIXES =
+      Stream.of(DefinitionKind.USER, DefinitionKind.VIEW, DefinitionKind.SCHEMA)
+          .map(kind -> kind.qualifyName(""))
+          .toList();
 
   private final CatalogState state;
   private final ObjectStore objectStore;
@@ -234,7 +239,7 @@ public final class CatalogRestorer {
     if (!keys.isEmpty() && !state.getHeader().needsRestore()) {
       throw new LogLakeException(
           ErrorCode.DUPLICATE_OBJECT,
-          "Restore needs a catalog without users and views; drop them first: keys="
+          "Restore needs a catalog without users, roles, schemas and views; drop them first: keys="
               + Iterables.limit(keys, 10));
     }
   }

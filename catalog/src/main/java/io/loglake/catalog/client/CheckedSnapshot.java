@@ -56,6 +56,11 @@ final class CheckedSnapshot implements CatalogSnapshot {
   }
 
   @Override
+  public Optional<DefinitionBatch> copyValidationBatch(DefinitionBatch earlier) {
+    return getCheckedSnapshot().copyValidationBatch(earlier);
+  }
+
+  @Override
   public List<String> listObjectPaths() {
     return snapshot.listObjectPaths();
   }

@@ -79,6 +79,11 @@ public final class OpenSnapshots {
     }
 
     @Override
+    public Optional<DefinitionBatch> copyValidationBatch(DefinitionBatch earlier) {
+      return ((TransactionBuilder) earlier).copyTo(view);
+    }
+
+    @Override
     public long getSnapshotId() {
       return snapshot.snapshotId();
     }

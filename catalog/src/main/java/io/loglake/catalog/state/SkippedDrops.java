@@ -1,8 +1,10 @@
 package io.loglake.catalog.state;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.DefinitionKind;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The names that {@code DROP ... IF EXISTS} did not find in a catalog that was never restored. Such
@@ -57,8 +60,9 @@ public final class SkippedDrops {
 
   /**
    * Returns the properties of {@code backup} without the dropped users, and without the skipped
-   * drops of its own catalog. Throws {@code DUPLICATE_OBJECT} if it has a dropped table or view:
-   * only the operator may discard those, since no statement can bring them back.
+   * drops of its own catalog. Throws {@code DUPLICATE_OBJECT} if it has a dropped table, view or
+   * schema, or a definition that names a dropped user: only the operator may discard those, since
+   * no statement can bring them back.
    */
   public static Map<String, Catalog.Property> applyDrops(
       CatalogState state, CatalogState.Image backup) {
@@ -68,7 +72,14 @@ public final class SkippedDrops {
         .tables()
         .forEach(
             table -> backupNames.add(DefinitionKind.TABLE.qualifyName(table.definition().name())));
-    backupNames.addAll(Sets.filter(backup.properties().keySet(), DefinitionKind.VIEW::isKindOf));
+    Set<String> userKeys = findDroppedUserKeys(state, backup);
+    backupNames.addAll(
+        Sets.filter(
+            backup.properties().keySet(),
+            key ->
+                DefinitionKind.VIEW.isKindOf(key)
+                    || DefinitionKind.SCHEMA.isKindOf(key)
+                    || (userKeys.contains(key) && isReferenced(backup, key))));
     backupNames.retainAll(listApplicableNames(state, backup));
     if (!backupNames.isEmpty()) {
       throw new LogLakeException(
@@ -78,9 +89,38 @@ public final class SkippedDrops {
                   + " catalog's directories again and restore before any statement runs: names=%s")
               .formatted(Iterables.limit(backupNames, 10)));
     }
-    Set<String> userKeys = findDroppedUserKeys(state, backup);
     return Maps.filterKeys(
         backup.properties(), key -> !key.startsWith(KEY_PREFIX) && !userKeys.contains(key));
+  }
+
+  /**
+   * A later user of the same name would get the objects, members and defaults of an omitted one.
+   */
+  private static boolean isReferenced(CatalogState.Image backup, String userKey) {
+    String name = userKey.substring(DefinitionKind.USER.qualifyName("").length());
+    return backup.properties().containsKey(DefinitionKind.DEFAULT_PRIVILEGES.qualifyName(name))
+        || backup.properties().entrySet().stream()
+            .anyMatch(
+                entry -> {
+                  String key = entry.getKey();
+                  String value = entry.getValue().value();
+                  return DefinitionKind.OWNER.isKindOf(key)
+                      ? value.equals(name)
+                      : Stream.of(
+                                  DefinitionKind.USER,
+                                  DefinitionKind.SCHEMA,
+                                  DefinitionKind.DEFAULT_PRIVILEGES)
+                              .anyMatch(kind -> kind.isKindOf(key))
+                          && namesRole(value, name);
+                });
+  }
+
+  private static boolean namesRole(String json, String name) {
+    JsonNode tree = Json.decode(json.getBytes(StandardCharsets.UTF_8), JsonNode.class);
+    return Stream.of("ownerName", "granteeName", "roleNames")
+        .flatMap(field -> tree.findValues(field).stream())
+        .flatMap(value -> value.isArray() ? Streams.stream(value) : Stream.of(value))
+        .anyMatch(value -> value.asText().equals(name));
   }
 
   /** A backup of the same catalog already reflects the statements, and later ones. */

@@ -7,6 +7,7 @@ import io.loglake.catalog.Catalog.Property;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.DefinitionKind;
 import io.loglake.catalog.Incarnation;
+import io.loglake.catalog.PropertyLimit;
 import io.loglake.catalog.TableDefinitions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
@@ -26,6 +27,9 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePSet;
+import org.pcollections.PSet;
+import org.pcollections.TreePMap;
 
 /** Validates the changes of a transaction against one catalog state, and creates its command. */
 final class TransactionBuilder implements DefinitionBatch {
@@ -37,10 +41,15 @@ final class TransactionBuilder implements DefinitionBatch {
   private final long tableIdOffset;
   private final int minFieldId;
   private final Map<String, Optional<TableDefinition>> tablesByName = new HashMap<>();
-  private final Set<String> readKeys = new HashSet<>();
+
+  // These two are persistent collections, so that copyTo does not depend on their sizes.
+  private PSet<String> readKeys = HashTreePSet.empty();
+  private TreePMap<String, Command.SetProperty> propertyCommands = TreePMap.empty();
+
+  private final Map<String, Long> propertyLengthsByPrefix = new HashMap<>();
   private final List<Command.TableCommand> tableCommands = new ArrayList<>();
   private final List<TableUpdate> updates = new ArrayList<>();
-  private final Map<String, Command.SetProperty> propertyCommands = new TreeMap<>();
+
   private final Set<String> readPrefixes = new HashSet<>();
   private final List<Command.TableRead> reads = new ArrayList<>();
   private final Map<Long, FileChange> fileChanges = new TreeMap<>();
@@ -243,6 +252,16 @@ final class TransactionBuilder implements DefinitionBatch {
   }
 
   @Override
+  public long measureProperties(String keyPrefix) {
+    return propertyLengthsByPrefix.computeIfAbsent(
+        keyPrefix,
+        _ ->
+            findProperties(keyPrefix).entrySet().stream()
+                .mapToLong(entry -> PropertyLimit.measureProperty(entry.getKey(), entry.getValue()))
+                .sum());
+  }
+
+  @Override
   public Optional<String> findProperty(String key) {
     Command.SetProperty pending = propertyCommands.get(key);
     return pending == null
@@ -252,9 +271,16 @@ final class TransactionBuilder implements DefinitionBatch {
 
   @Override
   public void setProperty(String key, @Nullable String value) {
-    propertyCommands.put(
-        key,
-        new Command.SetProperty(key, readProperty(key).map(Property::version).orElse(0L), value));
+    long growth =
+        PropertyLimit.measureProperty(key, value)
+            - PropertyLimit.measureProperty(key, findProperty(key).orElse(null));
+    propertyLengthsByPrefix.replaceAll(
+        (prefix, length) -> key.startsWith(prefix) ? length + growth : length);
+    propertyCommands =
+        propertyCommands.plus(
+            key,
+            new Command.SetProperty(
+                key, readProperty(key).map(Property::version).orElse(0L), value));
   }
 
   void addCommand(Command.TableCommand command) {
@@ -363,10 +389,31 @@ final class TransactionBuilder implements DefinitionBatch {
         fileUpdates);
   }
 
+  /** See {@link io.loglake.catalog.CatalogSnapshot#copyValidationBatch}. Copies only DDL. */
+  Optional<DefinitionBatch> copyTo(CatalogView other) {
+    var copy = new TransactionBuilder(state, other);
+    if (copy.minFieldId != minFieldId || differsIn(other)) {
+      return Optional.empty();
+    }
+    copy.tablesByName.putAll(tablesByName);
+    copy.tableCommands.addAll(tableCommands);
+    copy.updates.addAll(updates);
+    copy.tableCount += tableCount - snapshot.tables().size();
+    copy.hasListedTables = hasListedTables;
+    copy.readKeys = readKeys;
+    copy.propertyCommands = propertyCommands;
+    copy.readPrefixes.addAll(readPrefixes);
+    copy.propertyLengthsByPrefix.putAll(propertyLengthsByPrefix);
+    return Optional.of(copy);
+  }
+
   /** Returns whether the catalog has changed a table or a property that this batch has read. */
-  @SuppressWarnings("ReferenceEquality") // An ALTER that sets the same values is a change too.
   boolean isStale() {
-    CatalogView latest = state.getView();
+    return differsIn(state.getView());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An ALTER that sets the same values is a change too.
+  private boolean differsIn(CatalogView latest) {
     return (hasListedTables
             && !snapshot.tables().keySet().equals(latest.snapshot().tables().keySet()))
         || tablesByName.keySet().stream()
@@ -374,7 +421,11 @@ final class TransactionBuilder implements DefinitionBatch {
                 name ->
                     findDefinition(snapshot, name).orElse(null)
                         != findDefinition(latest.snapshot(), name).orElse(null))
-        || readKeys.stream()
+        || (view.properties() != latest.properties() && hasOtherProperties(latest));
+  }
+
+  private boolean hasOtherProperties(CatalogView latest) {
+    return readKeys.stream()
             .anyMatch(
                 key -> !Objects.equals(view.properties().get(key), latest.properties().get(key)))
         || readPrefixes.stream()
@@ -481,7 +532,7 @@ final class TransactionBuilder implements DefinitionBatch {
   }
 
   private Optional<Property> readProperty(String key) {
-    readKeys.add(key);
+    readKeys = readKeys.plus(key);
     return Optional.ofNullable(view.properties().get(key));
   }
 

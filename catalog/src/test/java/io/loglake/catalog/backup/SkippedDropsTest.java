@@ -28,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An emptied catalog that shares no node with its backup acknowledges DROP ... IF EXISTS. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -47,7 +49,7 @@ class SkippedDropsTest {
     client.changeDefinitions(
         batch ->
             List.of("user/ada", "user/bob", "view/daily")
-                .forEach(key -> batch.setProperty(key, "")));
+                .forEach(key -> batch.setProperty(key, "{}")));
   }
 
   @AfterEach
@@ -160,6 +162,36 @@ class SkippedDropsTest {
 
     assertThat(client.getProperties("restore/skipped")).hasSize(1);
     assertThatThrownBy(() -> client.restoreBackup(null)).hasMessageEndingWith("[*]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+  owner/table/1 | bob
+  schema/sales | {"name": "sales", "ownerName": "bob"}
+  user/ada | {"roleNames": ["bob"]}
+  default-privileges/ada | [{"granteeName": "bob"}]
+  default-privileges/bob | [{"granteeName": "ada"}]
+  """)
+  void restoreOmitsNoUserThatAnotherDefinitionNames(String key, String value) throws IOException {
+    client.changeDefinitions(batch -> batch.setProperty(key, value));
+    emptyCatalog("second");
+    skipDrop(DefinitionKind.USER, "bob");
+
+    assertThatThrownBy(() -> client.restoreBackup(null)).hasMessageEndingWith("[user/bob]");
+  }
+
+  @Test
+  void restoreUndoesNoDropOrCreationOfASchema() throws IOException {
+    client.changeDefinitions(batch -> batch.setProperty("schema/sales", "{}"));
+    emptyCatalog("second");
+    skipDrop(DefinitionKind.SCHEMA, "sales");
+
+    assertThatThrownBy(() -> client.restoreBackup(null)).hasMessageEndingWith("[schema/sales]");
+    client.changeDefinitions(batch -> batch.setProperty("schema/drafts", "{}"));
+    assertThatThrownBy(() -> client.restoreBackup(null)).hasMessageEndingWith("[schema/drafts]");
   }
 
   @Test

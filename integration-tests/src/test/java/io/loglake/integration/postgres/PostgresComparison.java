@@ -4,6 +4,7 @@ import static io.loglake.integration.postgres.StatementResult.executeStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.integration.TestCluster;
+import io.loglake.server.local.SqlConnections;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
@@ -46,6 +47,15 @@ public record PostgresComparison(Connection logLake, Connection postgres) implem
 
   public void assertSameResults(String... statements) {
     assertSameResults(List.of(statements));
+  }
+
+  /** Creates a user without privileges on both shared servers, and opens its sessions. */
+  PostgresComparison createUser(String name) throws SQLException {
+    assertSameResults("CREATE USER %s PASSWORD 'secret'".formatted(name));
+    return new PostgresComparison(
+        SqlConnections.connect(
+            TestCluster.getShared().getSqlUrl().replaceFirst("//[^@]+@", "//" + name + ":secret@")),
+        ReferencePostgres.getShared().connectUser(name, "secret"));
   }
 
   /** Runs each line of {@code script} in one new pair of sessions. */

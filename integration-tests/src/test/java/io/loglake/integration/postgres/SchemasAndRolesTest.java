@@ -2,9 +2,6 @@ package io.loglake.integration.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.loglake.integration.TestCluster;
-import io.loglake.server.local.SqlConnections;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -276,33 +273,99 @@ final class SchemasAndRolesTest {
         """);
   }
 
-  /** Each line is a user, a colon and a statement. A restricted user is created on first use. */
+  @Test
+  void acceptsAQuotedDatabaseName() throws SQLException {
+    try (PostgresComparison session = PostgresComparison.open()) {
+      for (String sql :
+          """
+        CREATE TABLE "%1$s"."public"."quoted" AS SELECT 1 AS id
+        CREATE TABLE "%1$s"."public"."quoted_copy" (id INTEGER)
+        INSERT INTO "%1$s"."public"."quoted" VALUES (2), (3)
+        DELETE FROM "%1$s"."public"."quoted" WHERE id = 2
+        ALTER TABLE "%1$s"."public"."quoted" ADD COLUMN note TEXT
+        CREATE VIEW "%1$s"."public"."quoted_ids" AS SELECT id FROM "%1$s"."public"."quoted"
+        SELECT id FROM "%1$s"."public"."quoted_ids" ORDER BY 1
+        SELECT "%1$s"."public"."quoted"."id" FROM "%1$s"."public"."quoted" ORDER BY 1
+        SELECT '"%1$s"."public"."quoted"'::regclass
+        ALTER VIEW "%1$s"."public"."quoted_ids" RENAME TO quoted_keys
+        DROP VIEW "%1$s"."public"."quoted_keys"
+        TRUNCATE "%1$s"."public"."quoted"
+        DROP TABLE IF EXISTS "%1$s"."public"."quoted" CASCADE
+        DROP TABLE "%1$s"."public"."quoted_copy"
+        """
+              .lines()
+              .toList()) {
+        StatementResult actual =
+            StatementResult.executeStatement(session.logLake(), sql.formatted("loglake"));
+        assertThat(actual.errorMessage()).as(sql).isEmpty();
+        assertThat(actual.rows())
+            .as(sql)
+            .isEqualTo(
+                StatementResult.executeStatement(session.postgres(), sql.formatted("postgres"))
+                    .rows());
+      }
+    }
+  }
+
+  @Test
+  void grantsDefaultPrivileges() throws SQLException {
+    assertSameResults(
+        """
+        dan: SELECT 1
+        fay: SELECT 1
+        admin: CREATE ROLE viewers
+        admin: GRANT viewers TO fay
+        admin: ALTER DEFAULT PRIVILEGES FOR ROLE dan GRANT USAGE ON SCHEMAS TO viewers
+        admin: CREATE SCHEMA AUTHORIZATION dan
+        dan: CREATE TABLE earlier AS SELECT 1 AS id
+        dan: ALTER DEFAULT PRIVILEGES IN SCHEMA dan GRANT SELECT, INSERT ON TABLES TO viewers
+        dan: ALTER DEFAULT PRIVILEGES IN SCHEMA missing GRANT SELECT ON TABLES TO viewers
+        dan: ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO missing
+        dan: ALTER DEFAULT PRIVILEGES GRANT SELECT (id) ON TABLES TO viewers
+        dan: ALTER DEFAULT PRIVILEGES GRANT SELECT ON SCHEMAS TO viewers
+        dan: ALTER DEFAULT PRIVILEGES IN SCHEMA dan GRANT USAGE ON SCHEMAS TO viewers
+        fay: ALTER DEFAULT PRIVILEGES FOR USER dan GRANT ALL ON TABLES TO fay
+        dan: CREATE TABLE later (id INTEGER)
+        dan: CREATE VIEW ids AS TABLE earlier
+        admin: CREATE TABLE dan.others (id INTEGER)
+        fay: TABLE dan.earlier
+        fay: INSERT INTO dan.later VALUES (2)
+        fay: TRUNCATE dan.later
+        fay: TABLE dan.later
+        fay: TABLE dan.ids
+        fay: TABLE dan.others
+        dan: REVOKE SELECT ON ids FROM viewers
+        dan: CREATE OR REPLACE VIEW ids AS TABLE later
+        fay: TABLE dan.ids
+        dan: ALTER DEFAULT PRIVILEGES REVOKE SELECT ON TABLES FROM viewers
+        dan: CREATE TABLE kept AS SELECT 3 AS id
+        fay: TABLE dan.kept
+        dan: ALTER DEFAULT PRIVILEGES IN SCHEMA dan REVOKE SELECT ON TABLES FROM viewers
+        dan: CREATE TABLE hidden AS SELECT 4 AS id
+        fay: TABLE dan.hidden
+        admin: ALTER DEFAULT PRIVILEGES IN SCHEMA dan GRANT SELECT ON TABLES TO fay
+        admin: CREATE TABLE dan.shared (id INTEGER)
+        fay: TABLE dan.shared
+        admin: GRANT pg_read_all_data TO viewers
+        fay: TABLE dan.hidden
+        admin: DROP SCHEMA dan CASCADE
+        admin: DROP ROLE viewers
+        admin: ALTER DEFAULT PRIVILEGES FOR ROLE dan REVOKE ALL ON SCHEMAS FROM viewers
+        admin: DROP ROLE viewers
+        """);
+  }
+
+  /** Each line is a user, a colon and a statement. A user is created on first use. */
   private void assertSameResults(String script) throws SQLException {
     sessionsByUser.put("admin", PostgresComparison.open());
     List<String> differences = new ArrayList<>();
     for (String line : script.lines().toList()) {
       String[] parts = line.split(": ", 2);
       if (!sessionsByUser.containsKey(parts[0])) {
-        sessionsByUser.put(parts[0], createUser(parts[0]));
+        sessionsByUser.put(parts[0], sessionsByUser.get("admin").createUser(parts[0]));
       }
       sessionsByUser.get(parts[0]).findDifference(parts[1]).ifPresent(differences::add);
     }
     assertThat(differences).isEmpty();
-  }
-
-  private PostgresComparison createUser(String name) throws SQLException {
-    String sql = "CREATE USER %s PASSWORD 'secret'".formatted(name);
-    TestCluster.getShared().execute(sql + " ROLE restricted");
-    assertThat(
-            StatementResult.executeStatement(sessionsByUser.get("admin").postgres(), sql)
-                .errorMessage())
-        .isEmpty();
-    return new PostgresComparison(
-        connectUser(TestCluster.getShared().getSqlUrl(), name),
-        ReferencePostgres.getShared().connectUser(name, "secret"));
-  }
-
-  private static Connection connectUser(String adminUrl, String name) throws SQLException {
-    return SqlConnections.connect(adminUrl.replaceFirst("//[^@]+@", "//" + name + ":secret@"));
   }
 }

@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -60,22 +61,42 @@ public final class StatusEndpoint {
 
   private record ClusterStatus(List<TableStatus> tables, List<?> nodes, List<String> warnings) {}
 
-  /** The users who read all tables share {@code json}. */
-  private record CachedStatus(ClusterStatus status, Supplier<byte[]> json) {
+  /** Administrators share {@code fullJson}, and most other readers of all tables {@code json}. */
+  private record CachedStatus(
+      ClusterStatus status, Supplier<byte[]> fullJson, Supplier<byte[]> json) {
     CachedStatus(ClusterStatus status) {
-      this(status, Suppliers.memoize(() -> Json.encode(status)));
+      this(
+          status,
+          Suppliers.memoize(() -> encodeStatus(status, _ -> true, _ -> true)),
+          Suppliers.memoize(() -> Json.encode(status)));
     }
 
     byte[] encodeForUser(Privileges user) {
+      if (user.isAdmin()) {
+        return fullJson.get();
+      }
       return user.isRestricted()
-          ? Json.encode(
-              new ClusterStatus(
-                  status.tables().stream()
-                      .filter(table -> user.canReadTable(table.tableId()))
-                      .toList(),
-                  status.nodes(),
-                  status.warnings()))
+              || status.tables().stream()
+                  .anyMatch(
+                      table ->
+                          table.rejectionReason() != null
+                              && user.canReadRejectedContent(table.tableId()))
+          ? encodeStatus(status, user::canReadTable, user::canReadRejectedContent)
           : json.get();
+    }
+
+    private static byte[] encodeStatus(
+        ClusterStatus status, LongPredicate showsTable, LongPredicate showsReason) {
+      return Json.encode(
+          new ClusterStatus(
+              status.tables().stream()
+                  .filter(table -> showsTable.test(table.tableId()))
+                  .map(
+                      table ->
+                          showsReason.test(table.tableId()) ? table.withRejectionReason() : table)
+                  .toList(),
+              status.nodes(),
+              status.warnings()));
     }
   }
 
@@ -94,7 +115,25 @@ public final class StatusEndpoint {
       @Nullable Long lagRecords,
       @Nullable Double partitionSkew,
       @Nullable Double hottestBucketShare,
-      @Nullable String problem) {}
+      @Nullable String problem,
+      @JsonIgnore @Nullable String rejectionReason) {
+    TableStatus withRejectionReason() {
+      return rejectionReason == null
+          ? this
+          : new TableStatus(
+              tableId,
+              name,
+              rowCount,
+              rejectedRecords,
+              fileCount,
+              freshnessMs,
+              lagRecords,
+              partitionSkew,
+              hottestBucketShare,
+              problem + ": " + rejectionReason,
+              null);
+    }
+  }
 
   public StatusEndpoint(
       NodeContext context,
@@ -272,6 +311,7 @@ public final class StatusEndpoint {
     } else if (canListFiles) {
       fileCount = (long) table.findFiles(BucketRange.ALL, TimeRange.ALL).size();
     }
+    TableProblems.Problem problem = problems.findProblem(table, isReplaying, partitions, commits);
     return new TableStatus(
         table.getDefinition().tableId(),
         table.getDefinition().name(),
@@ -284,7 +324,8 @@ public final class StatusEndpoint {
             ? endOffsets.getMax() / endOffsets.getAverage()
             : null,
         canListFiles ? findHottestBucketShare(table) : null,
-        problems.findProblem(table, isReplaying, partitions, commits).orElse(null));
+        problem.description(),
+        problem.rejectionReason());
   }
 
   /**

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the field {@code problem} for the tables of one status response. */
 final class TableProblems {
@@ -23,9 +24,15 @@ final class TableProblems {
   private static final String REPLAY_PROBLEM =
       "writers have not yet read the records since the restored backup again";
 
+  private static final String REJECTION_PROBLEM =
+      "all recent records were rejected (see system.rejected_records)";
+
   private final RejectionReasons reasons;
   private final Optional<String> storageProblem;
   private final long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+
+  /** {@code rejectionReason} continues {@code description}, and can quote a rejected record. */
+  record Problem(@Nullable String description, @Nullable String rejectionReason) {}
 
   TableProblems(ObjectStore store, RejectionReasons reasons) {
     this.reasons = reasons;
@@ -40,23 +47,26 @@ final class TableProblems {
   }
 
   /** {@code commits} are the unexpired commits of {@code table}, oldest first. */
-  Optional<String> findProblem(
+  Problem findProblem(
       TableSnapshot table,
       boolean isReplaying,
       List<PartitionStatus> partitions,
       List<SnapshotSummary> commits) {
-    return Stream.of(
-            storageProblem,
-            isReplaying ? Optional.of(REPLAY_PROBLEM) : Optional.<String>empty(),
-            findPartitionProblem(partitions),
-            table.getRejectedFiles().stream()
-                .max(Comparator.comparingLong(file -> file.times().maxMillis()))
-                .filter(
-                    file ->
-                        rejectsAllRecords(table.getRowCount(), commits, file.times().maxMillis()))
-                .map(file -> describeRejection(table, file)))
-        .flatMap(Optional::stream)
-        .reduce((first, second) -> first + "; " + second);
+    Optional<DataFile> rejectedFile =
+        table.getRejectedFiles().stream()
+            .max(Comparator.comparingLong(file -> file.times().maxMillis()))
+            .filter(
+                file -> rejectsAllRecords(table.getRowCount(), commits, file.times().maxMillis()));
+    return new Problem(
+        Stream.of(
+                storageProblem,
+                isReplaying ? Optional.of(REPLAY_PROBLEM) : Optional.<String>empty(),
+                findPartitionProblem(partitions),
+                rejectedFile.map(_ -> REJECTION_PROBLEM))
+            .flatMap(Optional::stream)
+            .reduce((first, second) -> first + "; " + second)
+            .orElse(null),
+        rejectedFile.map(this::readReason).orElse(null));
   }
 
   private static Optional<String> findPartitionProblem(List<PartitionStatus> partitions) {
@@ -91,19 +101,11 @@ final class TableProblems {
         || (hasEmptyCheckpoint && rejectedAtMillis > commits.getFirst().committedAtMillis());
   }
 
-  /** A reason can quote the value of a dropped column, which a restricted user must not see. */
-  private String describeRejection(TableSnapshot table, DataFile file) {
-    String problem = "all recent records were rejected (see system.rejected_records)";
-    if (table.getDefinition().schema().hasDroppedColumn()) {
-      return problem;
-    }
-    return problem
-        + ": "
-        + reasons
-            .readReason(file)
-            .exceptionally(_ -> UNKNOWN_REASON)
-            .completeOnTimeout(
-                UNKNOWN_REASON, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
-            .join();
+  private String readReason(DataFile file) {
+    return reasons
+        .readReason(file)
+        .exceptionally(_ -> UNKNOWN_REASON)
+        .completeOnTimeout(UNKNOWN_REASON, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+        .join();
   }
 }

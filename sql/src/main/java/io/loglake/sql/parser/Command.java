@@ -113,8 +113,9 @@ public sealed interface Command {
   record ResumeIngest(String tableName, Map<Integer, Long> offsetsByPartition)
       implements AlterTable {}
 
-  /** ALTER TABLE RENAME TO or SET SCHEMA. */
-  record RenameTable(String tableName, RelationName newRelationName) implements AlterTable {
+  /** ALTER TABLE RENAME TO, or SET SCHEMA if {@code setsSchema}. */
+  record RenameTable(String tableName, RelationName newRelationName, boolean setsSchema)
+      implements AlterTable {
     public String newName() {
       return newRelationName.toCatalogName();
     }
@@ -247,6 +248,22 @@ public sealed interface Command {
   /** GRANT or REVOKE of membership in roles. */
   record ChangeMemberships(boolean isGrant, List<String> roleNames, List<String> granteeNames)
       implements GrantOrRevoke {}
+
+  /**
+   * ALTER DEFAULT PRIVILEGES. Without {@code creatorNames} it applies to the session's user, and
+   * without {@code schemaNames} to every schema.
+   *
+   * @param privileges SELECT and names of {@link WritePrivilege}, or names of {@link
+   *     SchemaPrivilege}
+   */
+  record ChangeDefaultPrivileges(
+      boolean isGrant,
+      List<String> creatorNames,
+      List<String> schemaNames,
+      boolean isForSchemas,
+      Set<String> privileges,
+      List<String> granteeNames)
+      implements Definition {}
 
   /** The right to name the relations of a schema, or to create one in it. */
   enum SchemaPrivilege {

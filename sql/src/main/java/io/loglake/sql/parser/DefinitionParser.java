@@ -137,6 +137,9 @@ final class DefinitionParser {
   }
 
   Command parseAlter() {
+    if (cursor.acceptSyntax("default", "privileges")) {
+      return GrantParser.parseDefaultPrivileges(cursor, this);
+    }
     if (cursor.acceptSyntax("view")) {
       return parseAlterRelation(
           name ->
@@ -179,12 +182,12 @@ final class DefinitionParser {
     if (cursor.acceptSyntax("rename", "to")) {
       return Optional.of(
           new Command.RenameTable(
-              catalogName, new RelationName(name.schemaName(), cursor.expectIdentifier())));
+              catalogName, new RelationName(name.schemaName(), cursor.expectIdentifier()), false));
     }
     if (cursor.acceptSyntax("set", "schema")) {
       return Optional.of(
           new Command.RenameTable(
-              catalogName, new RelationName(cursor.expectIdentifier(), name.name())));
+              catalogName, new RelationName(cursor.expectIdentifier(), name.name()), true));
     }
     return cursor.acceptSyntax("owner", "to")
         ? Optional.of(new Command.SetRelationOwner(catalogName, cursor.expectIdentifier()))
@@ -413,6 +416,6 @@ final class DefinitionParser {
     if (name.isEmpty()) {
       resolver.recordSkippedName(kind, reference);
     }
-    return name.map(RelationName::toCatalogName);
+    return name.or(() -> resolver.findDropTarget(reference)).map(RelationName::toCatalogName);
   }
 }

@@ -9,14 +9,65 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
 
-/** Parses GRANT and REVOKE, from after the first keyword. */
+/** Parses GRANT and REVOKE, from after the first keyword, and ALTER DEFAULT PRIVILEGES. */
 record GrantParser(LexemeCursor cursor, DefinitionParser definitions, boolean isGrant) {
   private static final Set<String> TABLE_PRIVILEGES =
       Set.of("select", "insert", "delete", "truncate");
   private static final Set<String> SCHEMA_PRIVILEGES = Set.of("usage", "create");
 
-  Command parseGrants() {
+  /** {@code isAll} stands for ALL PRIVILEGES; {@code names} can also be roles. */
+  private record PrivilegeList(boolean isAll, List<String> names, List<String> columnNames) {}
+
+  /** Parses ALTER DEFAULT PRIVILEGES from after these keywords. */
+  static Command parseDefaultPrivileges(LexemeCursor cursor, DefinitionParser definitions) {
+    List<String> creatorNames = List.of();
+    List<String> schemaNames = List.of();
+    while (true) {
+      if (creatorNames.isEmpty()
+          && (cursor.acceptSyntax("for", "role") || cursor.acceptSyntax("for", "user"))) {
+        creatorNames = cursor.expectIdentifiers(",");
+      } else if (schemaNames.isEmpty() && cursor.acceptSyntax("in", "schema")) {
+        schemaNames = cursor.expectIdentifiers(",");
+      } else {
+        boolean isGrant = cursor.acceptSyntax("grant");
+        if (!isGrant) {
+          cursor.expectSyntax("revoke");
+        }
+        return new GrantParser(cursor, definitions, isGrant)
+            .parseDefaultGrants(creatorNames, schemaNames);
+      }
+    }
+  }
+
+  private Command parseDefaultGrants(List<String> creatorNames, List<String> schemaNames) {
+    PrivilegeList list = parsePrivileges();
+    cursor.expectSyntax("on");
+    if (cursor.peekLexeme(0).matchesAny(Set.of("sequences", "functions", "routines", "types"))) {
+      throw cursor.createUnsupportedError(
+          "a default privilege on other objects than TABLES and SCHEMAS");
+    }
+    boolean isForSchemas = cursor.acceptSyntax("schemas");
+    if (!isForSchemas) {
+      cursor.expectSyntax("tables");
+    }
+    if (!list.columnNames().isEmpty() || (isForSchemas && !schemaNames.isEmpty())) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_GRANT_OPERATION,
+          "default privileges cannot name columns, or combine IN SCHEMA with ON SCHEMAS");
+    }
+    return new Command.ChangeDefaultPrivileges(
+        isGrant,
+        creatorNames,
+        schemaNames,
+        isForSchemas,
+        (isForSchemas ? getSchemaPrivileges(list) : getTablePrivileges(list))
+            .stream().map(name -> name.toUpperCase(Locale.ROOT)).collect(Collectors.toSet()),
+        parseGrantees());
+  }
+
+  private PrivilegeList parsePrivileges() {
     if (cursor.peekLexeme(1).matches("option") && cursor.peekLexeme(2).matches("for")) {
       throw cursor.createUnsupportedError("GRANT OPTION or ADMIN OPTION");
     }
@@ -36,32 +87,45 @@ record GrantParser(LexemeCursor cursor, DefinitionParser definitions, boolean is
     if (cursor.peekLexeme(0).matches("(")) {
       throw cursor.createUnsupportedError("a column privilege other than SELECT");
     }
-    if (!isAll && columnNames.isEmpty() && !cursor.peekLexeme(0).matches("on")) {
-      return new Command.ChangeMemberships(isGrant, names, parseGrantees());
+    return new PrivilegeList(isAll, names, columnNames);
+  }
+
+  private static Set<String> getSchemaPrivileges(PrivilegeList list) {
+    if (!list.columnNames().isEmpty() || !SCHEMA_PRIVILEGES.containsAll(list.names())) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_GRANT_OPERATION, "the privileges on a schema are USAGE and CREATE");
+    }
+    return list.isAll() ? SCHEMA_PRIVILEGES : Set.copyOf(list.names());
+  }
+
+  private Set<String> getTablePrivileges(PrivilegeList list) {
+    if (!TABLE_PRIVILEGES.containsAll(list.names())) {
+      throw cursor.createUnsupportedError(
+          "a privilege other than SELECT, INSERT, DELETE and TRUNCATE");
+    }
+    return list.isAll() ? TABLE_PRIVILEGES : Set.copyOf(list.names());
+  }
+
+  Command parseGrants() {
+    PrivilegeList list = parsePrivileges();
+    if (!list.isAll() && list.columnNames().isEmpty() && !cursor.peekLexeme(0).matches("on")) {
+      return new Command.ChangeMemberships(isGrant, list.names(), parseGrantees());
     }
     cursor.expectSyntax("on");
     if (acceptObjectType("database")) {
       throw cursor.createUnsupportedError("a privilege on a database");
     }
     if (!acceptObjectType("schema")) {
-      return parseTableGrants(isAll ? TABLE_PRIVILEGES : Set.copyOf(names), columnNames);
-    }
-    if (!columnNames.isEmpty() || !SCHEMA_PRIVILEGES.containsAll(names)) {
-      throw new LogLakeException(
-          ErrorCode.INVALID_GRANT_OPERATION, "the privileges on a schema are USAGE and CREATE");
+      return parseTableGrants(getTablePrivileges(list), list.columnNames());
     }
     return new Command.ChangeSchemaGrants(
         isGrant,
         cursor.expectIdentifiers(","),
         parseGrantees(),
-        selectPrivileges(SchemaPrivilege.class, isAll ? SCHEMA_PRIVILEGES : Set.copyOf(names)));
+        selectPrivileges(SchemaPrivilege.class, getSchemaPrivileges(list)));
   }
 
   private Command parseTableGrants(Set<String> privileges, List<String> columnNames) {
-    if (!TABLE_PRIVILEGES.containsAll(privileges)) {
-      throw cursor.createUnsupportedError(
-          "a privilege other than SELECT, INSERT, DELETE and TRUNCATE");
-    }
     List<String> schemaNames = List.of();
     List<String> relationNames = List.of();
     if (cursor.acceptSyntax("all", "tables", "in", "schema")) {

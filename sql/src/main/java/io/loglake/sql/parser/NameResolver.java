@@ -52,6 +52,14 @@ public interface NameResolver {
    */
   default void recordSkippedName(String kind, TableReference reference) {}
 
+  /**
+   * Returns the name that a skipped DROP must record for a reference into a missing schema, so that
+   * a restore cannot undo it. Call it only if {@link #findName} returns nothing.
+   */
+  default Optional<RelationName> findDropTarget(TableReference reference) {
+    return Optional.empty();
+  }
+
   /** As {@link #findName}, but throws instead of returning nothing. */
   RelationName resolveName(TableReference reference);
 
