@@ -11,28 +11,28 @@ A trial as a data team could not administer 2,000 analysts: grants were per user
 | Views | Each level reads with its owner's privileges, and gets a barrier if that owner cannot read the inner tables. | A check at creation alone survives `REVOKE`. |
 | Topics of other users' tables | None, or named after the table id. | Refusing an existing topic misses a table that is renamed before an administrator reuses its name. |
 | Owners of dropped relations | Deleted by a later `CREATE`. | In `DROP TABLE`, a property change would fail on a full store. |
+| Reading every table | Membership in `pg_read_all_data`. A stored account without `grants` is decoded as a member, so no migration runs and no crash can interrupt one. | Keeping the flag beside the role gives two states for one meaning, and a role could not carry it. |
+| Default privileges | One property for each creator. `CREATE` runs the ordinary `GRANT`. | In the grantees' accounts, each `CREATE TABLE` would read every account, and conflict with every change to one. |
 
-## State
+## Merging it after the fixes of LS4, SE4 and N461
 
-Not merged. A tester who did not write it checked 087c5a29, once each, on a busy machine:
+The feature was written before those fixes, and read every name and privilege from the latest state. Its 47 conflicts were the smaller part: these rules applied cleanly and were wrong.
 
-- Lint passes in all modules.
-- The upgrade check from e72d234 passes after a clean stop and after a kill, with one catalog node and one blob node.
-- Of 835 tests in 18 integration classes, 829 pass, 5 are skipped and 1 fails. `SchemasAndRolesTest`, `OpenTableTest` and `CatalogRestoreTest` pass. `ConsoleTest.aNewStatementReplacesTheRunningOne` fails, and was not repeated with or without this change.
-- Not run: the full unit tests of `sql`, `catalog`, `server` and `iceberg`, and the other integration classes. The tester's own check of grants failed in its setup, so only the author's tests show enforcement.
+| As written | Now |
+|---|---|
+| Schemas and the search path came from the latest state, and tables from the snapshot. DDL resolved its names in a quorum read of its own. | One snapshot, with the transaction's DDL. Autocommit DDL resolves its names again in the committing batch. `SERIALIZABLE` records the names that the search path passed over. |
+| A privilege was needed only now, so a later membership, ownership or column grant exposed an old snapshot. | `Privileges.limitTo` needs it in both states, also for a view's owner. |
+| `DROP SCHEMA CASCADE`, `REASSIGN OWNED` and column grants covered what existed at the commit. | They bind ids in `DefinitionTargets`, as do a new object's schema and default privileges. |
+| A view had no barrier for a user with `SELECT` on its tables but no `USAGE` on their schema. | It has one. |
+| `DROP ... IF EXISTS` in a missing schema was not recorded, so a restore could undo it. A restore that omitted a dropped user left its name as an owner, for a later user of that name. | It is recorded. Such a restore is refused. |
+| `/v1/tables` listed the hidden columns. | An existing test, which the first trial had not run, found it. |
 
-The 363 existing tests of the `sql` module passed before the author's last rebase.
+## Tests
+
+`SchemasAndRolesTest` compares scripts with PostgreSQL, with SQLSTATEs, and `GeneratedPrivilegesTest` random sessions of four users. `RoleTest` has the snapshots and conflicts, which PostgreSQL's locks would block.
+`HiddenValueTest` reads through roles, schemas, column grants and a user's own views. `SchemaRoutesTest` and `OpenTableTest` cover Kafka, import, verify, HTTP and Iceberg.
 
 ## Remaining
 
-- No timing. Measure the cost per statement, and `pg_class` and `has_table_privilege` with 2,000 users: they list every account. DDL makes one more quorum read, and a query after uncommitted DDL replays it.
-- No test yet: `DefaultTopics`, dotted names, the barrier between nested views, `TABLESAMPLE` with column grants, a `REVOKE` or `DROP SCHEMA` beside an open transaction, the login of a role, `loglake import` into a schema, and views of format 1.
-- The imports of `StatusEndpoint` conflict in a rebase. The funnel builder must use `sql_name` of `/v1/tables`.
-- An administrator's table in `public` can still share its default topic with another table, as documented for a rename.
-- Reads of `pg_catalog` after uncommitted DDL are still refused.
-- `SessionStatementTest.refusesUnsupportedStartupParameter` used `search_path`, which is now valid, and uses `bytea_output`.
-
-## For the changelog
-
-- Added schemas with owners, `search_path`, roles, column grants, `OWNER TO`, `SET SCHEMA`, `REASSIGN OWNED`, and `system.schemas`, `system.roles` and `system.privileges`. Schemas are Iceberg namespaces.
-- `search_path` defaults to `"$user", public`. `system.relations` has four more columns, and lists tables with only a write grant. A former administrator still owns the tables that it created with this version.
+- `pg_class` and `has_table_privilege` list every account. Role OIDs are consecutive, and change when a user is created or dropped.
+- Reads of `pg_catalog` after uncommitted DDL are refused. There is no `pg_default_acl`, `SET ROLE` or `DROP OWNED`.
