@@ -15,7 +15,6 @@ import io.loglake.sql.binder.RelationId;
 import io.loglake.sql.binder.ViewDefinition;
 import io.loglake.sql.parser.Command;
 import io.loglake.sql.parser.SqlException;
-import io.loglake.sql.parser.TableReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -293,21 +292,14 @@ final class DefinitionExecutor {
       Consumer<Consumer<IngestControl>> topicActionConsumer,
       Consumer<String> noticeConsumer) {
     ViewSchema views = new ViewSchema(service, batch);
-    CatalogReader reader = CatalogReader.of(batch);
-    Privileges privileges = Privileges.readPrivileges(reader, definition.user());
+    Privileges privileges = Privileges.readPrivileges(CatalogReader.of(batch), definition.user());
     var authorizer = new DefinitionAuthorizer(privileges, getCommandTag(definition.command()));
     authorizer.authorizeCommand(definition.command());
     if (definition.command() instanceof Command.AlterTable alter) {
       ReplayCheck.checkAlteration(batch, alter);
     }
     switch (definition.command()) {
-      case Command.SetRelationOwner set ->
-          Ownership.changeOwner(
-              batch,
-              reader
-                  .findRelation(set.tableName())
-                  .orElseThrow(new TableReference(null, set.tableName())::createUndefinedError),
-              UserDirectory.getRole(reader, set.ownerName()).name());
+      case Command.SetRelationOwner set -> Ownership.executeCommand(batch, set);
       case Command.RenameTable move
           when move.setsSchema()
               && move.newName().equals(move.tableName())
@@ -380,41 +372,18 @@ final class DefinitionExecutor {
         }
         dropTable(batch, drop.name(), drop.cascades(), topicActionConsumer);
       }
-      case Command.CreateView create -> {
-        boolean isNew = views.findView(create.name()).isEmpty();
-        views.defineView(create, privileges);
-        if (isNew) {
-          DefaultPrivileges.grantOnRelation(batch, authorizer, create.relationName());
-        }
-      }
+      case Command.CreateView create -> createView(batch, create, authorizer);
       case Command.ChangeDefaultPrivileges change ->
           DefaultPrivileges.changeGrants(batch, change, privileges.getUserName(), noticeConsumer);
       case Command.DropViews drop -> views.dropViews(drop);
       case Command.CreateSchema create -> {
-        UserAccount owner =
-            UserDirectory.getRole(
-                reader, Objects.requireNonNullElse(create.ownerName(), privileges.getUserName()));
-        if (create.ifNotExists() && SchemaDirectory.findSchema(reader, create.name()).isPresent()) {
-          return false;
-        }
-        SchemaDirectory.createSchema(batch, create.name(), owner.name());
-        DefaultPrivileges.grantOnSchema(batch, authorizer, create.name(), owner.name());
+        return createSchema(batch, create, authorizer);
       }
-      case Command.SetSchemaOwner set ->
-          Ownership.changeOwner(
-              batch,
-              SchemaDirectory.getSchema(reader, set.name()),
-              UserDirectory.getRole(reader, set.ownerName()).name());
+      case Command.SetSchemaOwner set -> Ownership.executeCommand(batch, set);
       case Command.DropSchemas drop -> {
         return dropSchemas(batch, drop, topicActionConsumer);
       }
-      case Command.ReassignOwned reassign -> {
-        String newOwnerName = UserDirectory.getRole(reader, reassign.newOwnerName()).name();
-        for (String name : reassign.ownerNames()) {
-          Ownership.reassignObjects(
-              batch, UserDirectory.getRole(reader, name).name(), newOwnerName);
-        }
-      }
+      case Command.ReassignOwned reassign -> Ownership.executeCommand(batch, reassign);
       case Command.GrantOrRevoke change ->
           new GrantExecutor(batch, change, authorizer, noticeConsumer).executeStatement();
       case Command.DefineUser define -> users.defineUser(batch, define);
@@ -446,6 +415,32 @@ final class DefinitionExecutor {
     TableDefinition table = batch.getTable(create.name());
     Ownership.setOwner(batch, RelationId.ofTable(table.tableId()), creator.name());
     return table;
+  }
+
+  private void createView(
+      DefinitionBatch batch, Command.CreateView create, DefinitionAuthorizer authorizer) {
+    var views = new ViewSchema(service, batch);
+    boolean isNew = views.findView(create.name()).isEmpty();
+    views.defineView(create, authorizer.privileges());
+    if (isNew) {
+      DefaultPrivileges.grantOnRelation(batch, authorizer, create.relationName());
+    }
+  }
+
+  /** Returns false if IF NOT EXISTS skips {@code create}. */
+  private static boolean createSchema(
+      DefinitionBatch batch, Command.CreateSchema create, DefinitionAuthorizer authorizer) {
+    CatalogReader reader = CatalogReader.of(batch);
+    UserAccount owner =
+        UserDirectory.getRole(
+            reader,
+            Objects.requireNonNullElse(create.ownerName(), authorizer.privileges().getUserName()));
+    if (create.ifNotExists() && SchemaDirectory.findSchema(reader, create.name()).isPresent()) {
+      return false;
+    }
+    SchemaDirectory.createSchema(batch, create.name(), owner.name());
+    DefaultPrivileges.grantOnSchema(batch, authorizer, create.name(), owner.name());
+    return true;
   }
 
   private void dropTable(

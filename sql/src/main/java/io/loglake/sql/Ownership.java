@@ -4,6 +4,8 @@ import com.google.common.collect.Sets;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.DefinitionKind;
 import io.loglake.sql.binder.RelationId;
+import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.TableReference;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,8 +31,36 @@ final class Ownership {
     }
   }
 
+  static void executeCommand(DefinitionBatch batch, Command.SetRelationOwner command) {
+    CatalogReader catalog = CatalogReader.of(batch);
+    changeOwner(
+        batch,
+        catalog
+            .findRelation(command.tableName())
+            .orElseThrow(new TableReference(null, command.tableName())::createUndefinedError),
+        UserDirectory.getRole(catalog, command.ownerName()).name());
+  }
+
+  static void executeCommand(DefinitionBatch batch, Command.SetSchemaOwner command) {
+    CatalogReader catalog = CatalogReader.of(batch);
+    changeOwner(
+        batch,
+        SchemaDirectory.getSchema(catalog, command.name()),
+        UserDirectory.getRole(catalog, command.ownerName()).name());
+  }
+
+  static void executeCommand(DefinitionBatch batch, Command.ReassignOwned command) {
+    CatalogReader catalog = CatalogReader.of(batch);
+    String newOwnerName = UserDirectory.getRole(catalog, command.newOwnerName()).name();
+    command
+        .ownerNames()
+        .forEach(
+            name ->
+                reassignObjects(batch, UserDirectory.getRole(catalog, name).name(), newOwnerName));
+  }
+
   /** As in PostgreSQL, the previous owner keeps no grant of its own on {@code relation}. */
-  static void changeOwner(DefinitionBatch batch, RelationId relation, String ownerName) {
+  private static void changeOwner(DefinitionBatch batch, RelationId relation, String ownerName) {
     revokeOwnGrants(
         batch,
         getOwnerName(CatalogReader.of(batch), relation),
@@ -40,7 +70,8 @@ final class Ownership {
   }
 
   /** As {@link #changeOwner(DefinitionBatch, RelationId, String)}. */
-  static void changeOwner(DefinitionBatch batch, SchemaDirectory.Schema schema, String ownerName) {
+  private static void changeOwner(
+      DefinitionBatch batch, SchemaDirectory.Schema schema, String ownerName) {
     SchemaDirectory.setOwner(batch, schema, ownerName);
     revokeOwnGrants(
         batch,
