@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.loglake</groupId>
-      <artifactId>loglake-format</artifactId>
+      <artifactId>loglake-cache</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -110,9 +110,11 @@ public final class ScanDemand {
       if (!group.isInMemory(key)) {
         isInMemory = false;
         if (!group.contains(key)) {
-          // The first scans of a column also build its bitmaps and run indexes.
+          // The first scans of a column also build its bitmaps and run indexes. On a stored
+          // segment, the kernels still take less than a streamed scan.
           long indexNanos =
-              key instanceof BlockKey.ColumnValues || key == BlockKey.Structure.TIMES
+              !segment.isStored()
+                      && (key instanceof BlockKey.ColumnValues || key == BlockKey.Structure.TIMES)
                   ? segment.estimateLoadNanos(BlockKind.INDEX)
                   : 0;
           misses.add(

@@ -2,6 +2,7 @@ package io.loglake.compaction;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.DataFile;
@@ -96,8 +97,12 @@ final class CompactionPolicy {
     this.maxRowBytes = maxRowBytes;
   }
 
-  /** Returns whether {@code file} can ever be the input of a merge. */
+  /** Returns whether {@code file} can ever be the input of a merge or a conversion. */
   boolean isCandidate(DataFile file) {
+    return isMergeable(file) || SegmentEncoder.needsConversion(file);
+  }
+
+  private boolean isMergeable(DataFile file) {
     if (file.level() != INDEXED_LEVEL) {
       return file.level() < INDEXED_LEVEL;
     }
@@ -142,7 +147,9 @@ final class CompactionPolicy {
     List<Candidate> mergedFiles =
         new ArrayList<>(
             candidates.stream()
-                .filter(candidate -> candidate.file.level() == INDEXED_LEVEL)
+                .filter(
+                    candidate ->
+                        candidate.file.level() == INDEXED_LEVEL && isMergeable(candidate.file))
                 .toList());
     for (Map.Entry<GroupKey, List<Candidate>> group : groups.entrySet()) {
       if (isMergeDue(group.getKey(), group.getValue(), layout.wallMillis())) {
@@ -183,7 +190,22 @@ final class CompactionPolicy {
             : findPlan(mixedGroups, group -> planDaySplit(group, layout));
     return layoutChange
         .or(() -> findPlan(timeGroups, group -> planSmallFileMerge(group, isIdle)))
-        .or(() -> planSingleFileRewrite(joinedGroups));
+        .or(() -> planSingleFileRewrite(joinedGroups))
+        .or(
+            () ->
+                mixedGroups.isEmpty() && closedGroups.isEmpty()
+                    ? planConversion(candidates, layout)
+                    : Optional.empty());
+  }
+
+  /** Converts the newest file first, because queries read it most. */
+  private static Optional<JobPlan> planConversion(List<Candidate> candidates, DailyLayout layout) {
+    return candidates.stream()
+        .map(Candidate::file)
+        .filter(SegmentEncoder::needsConversion)
+        .max(TIME_ORDER)
+        .map(JobPlan::createConversion)
+        .filter(plan -> isAdmitted(plan, layout));
   }
 
   private static Optional<JobPlan> findPlan(

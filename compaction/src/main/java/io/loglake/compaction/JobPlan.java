@@ -1,5 +1,7 @@
 package io.loglake.compaction;
 
+import io.loglake.cache.stored.SegmentEncoder;
+import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableChange.Operation;
@@ -30,6 +32,11 @@ record JobPlan(
     return new JobPlan(Operation.COMPACT, inputs, outputLevel, null, Long.MIN_VALUE, false, 1);
   }
 
+  /** Adds a stored segment to a file of an earlier release. */
+  static JobPlan createConversion(DataFile file) {
+    return createMerge(List.of(file), file.level());
+  }
+
   static JobPlan createDaySplit(List<DataFile> inputs) {
     return new JobPlan(
         Operation.COMPACT, inputs, CompactionPolicy.INDEXED_LEVEL, null, Long.MIN_VALUE, true, 1);
@@ -51,6 +58,11 @@ record JobPlan(
   }
 
   List<List<BucketRange>> partitionBuckets(long targetFileBytes) {
+    if (isConversion()) {
+      // The copy goes to the same blob nodes.
+      DataFile file = inputs.getFirst();
+      return List.of(List.of(BucketPaths.parseBuckets(file.path()).orElse(file.buckets())));
+    }
     return BucketPartitioner.partitionBuckets(inputs, targetFileBytes, minPartCount);
   }
 
@@ -76,8 +88,17 @@ record JobPlan(
 
   /** Returns whether this job can wait indefinitely: its inputs are already indexed. */
   boolean changesLayout() {
-    return (splitsDays || outputLevel == CompactionPolicy.DAILY_LEVEL)
-        && inputs.stream().allMatch(file -> file.level() == CompactionPolicy.INDEXED_LEVEL);
+    return isConversion()
+        || ((splitsDays || outputLevel == CompactionPolicy.DAILY_LEVEL)
+            && inputs.stream().allMatch(file -> file.level() == CompactionPolicy.INDEXED_LEVEL));
+  }
+
+  private boolean isConversion() {
+    return operation == Operation.COMPACT
+        && !splitsDays
+        && inputs.size() == 1
+        && inputs.getFirst().level() == outputLevel
+        && SegmentEncoder.needsConversion(inputs.getFirst());
   }
 
   long computeInputBytes() {

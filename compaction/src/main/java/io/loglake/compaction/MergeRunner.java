@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -84,7 +85,7 @@ final class MergeRunner {
 
   /**
    * Levels 1 and 2 differ only in their indexes, so a whole file that is merged with no other keeps
-   * its pages.
+   * its pages. So does a file that only lacks its stored segment.
    */
   private @Nullable EncodedFile tryCopyInput(MergeInputs inputs) {
     DataFile file = task.inputs().getFirst();
@@ -93,10 +94,13 @@ final class MergeRunner {
             && task.expiryMillis() == Long.MIN_VALUE
             && task.mainTimes().equals(TimeRange.ALL)
             && task.timeBoundaries().isEmpty();
+    boolean keepsEncodings =
+        file.level() == 1
+            ? task.outputLevel() == CompactionPolicy.INDEXED_LEVEL
+            : task.outputLevel() == file.level() && SegmentEncoder.needsConversion(file);
     if (task.inputs().size() > 1
         || !keepsAllRows
-        || file.level() != 1
-        || task.outputLevel() != CompactionPolicy.INDEXED_LEVEL
+        || !keepsEncodings
         || file.sizeBytes() > MAX_COPY_FILL * task.targetFileBytes()
         || inputs.exceedsHeapLimit()
         || inputs.countRows() != file.rowCount()) {
@@ -110,7 +114,11 @@ final class MergeRunner {
                     ReadPriority.BACKGROUND))
             .getFirst();
     return new IndexRebuilder(new EncodedFile(file, content))
-        .tryCopyFile(task.schema(), task.outputLevel(), pathAllocator);
+        .tryCopyFile(
+            task.schema(),
+            task.outputLevel(),
+            SegmentEncoder.selectEncoder(task.outputLevel()),
+            pathAllocator);
   }
 
   private MergeTask.Result mergeInputs(MergeInputs inputs) {
@@ -216,7 +224,8 @@ final class MergeRunner {
 
   private void storeFile(DataFileWriter writer) {
     Futures.await(upload);
-    EncodedFile encoded = writer.finishFile(pathAllocator.get());
+    EncodedFile encoded =
+        writer.finishFile(pathAllocator.get(), SegmentEncoder.selectEncoder(task.outputLevel()));
     upload =
         task.freesSpace()
             ? outputStore.writeReplacement(encoded.file().path(), encoded.content())

@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.LongVector;
@@ -90,8 +91,11 @@ final class RollingWriter {
         + (long) VECTOR_HEAP_BYTES * pendingBatches.size() * task.schema().columns().size();
   }
 
+  /** Includes the expected size of the stored segment. */
   long getEncodedBytes() {
-    return writer == null ? 0 : writer.getSizeBytes();
+    return writer == null
+        ? 0
+        : (long) (SegmentEncoder.getSizeFactor(task.outputLevel()) * writer.getSizeBytes());
   }
 
   long estimateFileHeapBytes() {
@@ -111,7 +115,7 @@ final class RollingWriter {
     if (writer == null) {
       return false;
     }
-    double fill = (double) writer.getSizeBytes() / task.targetFileBytes();
+    double fill = (double) getEncodedBytes() / task.targetFileBytes();
     return fill >= MAX_FILL
         || writer.estimatePageHeapBytes() >= computeMaxHeapBytes(task.targetFileBytes())
         || (fill >= 1 && fill * remainingRowCount / writer.getRowCount() >= 0.5);

@@ -2,6 +2,7 @@ package io.loglake.compaction;
 
 import io.loglake.blob.BlobObjectStore;
 import io.loglake.blob.ReplicaReport;
+import io.loglake.cache.stored.SegmentVerifier;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.ReusedOffsets;
@@ -219,6 +220,11 @@ public final class TableVerifier {
           "Rows differ from the catalog entry",
           "expectedRowCount=%d, actualRowCount=%d, expectedChecksum=%x, actualChecksum=%x"
               .formatted(file.rowCount(), rowCount, file.rowChecksum(), checksum));
+    }
+    try {
+      SegmentVerifier.verifySegment(reader, schema);
+    } catch (LogLakeException failure) {
+      problems.put("The stored segment is unusable", "cause=" + failure.getMessage());
     }
   }
 

@@ -3,6 +3,7 @@ package io.loglake.compaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.compaction.CompactionPolicy.Candidate;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.BucketRange;
@@ -313,7 +314,10 @@ class CompactionPolicyTest {
             new BucketRange(part.getFirst().start(), part.getLast().end()),
             times,
             0,
-            hotRowCounts),
+            hotRowCounts,
+            0,
+            SegmentEncoder.VERSION,
+            0),
         nowMillis);
   }
 }

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -120,6 +121,10 @@ public final class DataFileReader {
     return embeddedReaders.values().stream()
         .filter(reader -> reader.state() == Future.State.SUCCESS)
         .map(CompletableFuture::join);
+  }
+
+  public Optional<SegmentSection> getSegmentSection() {
+    return directory.segmentSection();
   }
 
   public SecondaryIndexes getSecondaryIndexes() {
@@ -261,7 +266,7 @@ public final class DataFileReader {
   }
 
   /** Returns the rows of {@code buckets}. Reads at most the two index segments at their ends. */
-  CompletableFuture<RowRange> findBucketRows(BucketRange buckets, ReadPriority priority) {
+  public CompletableFuture<RowRange> findBucketRows(BucketRange buckets, ReadPriority priority) {
     return findFirstRow(buckets.start(), priority)
         .thenCombine(findFirstRow(buckets.end(), priority), RowRange::new);
   }
@@ -528,8 +533,8 @@ public final class DataFileReader {
         .toList();
   }
 
-  private CompletableFuture<List<byte[]>> readRanges(
-      List<ByteRange> ranges, ReadPriority priority) {
+  /** Reads bytes of the file as they are, in one request. */
+  public CompletableFuture<List<byte[]>> readRanges(List<ByteRange> ranges, ReadPriority priority) {
     return ranges.isEmpty()
         ? CompletableFuture.completedFuture(List.of())
         : store.readRanges(file.path(), ranges, priority);

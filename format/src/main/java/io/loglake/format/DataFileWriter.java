@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -345,6 +346,11 @@ public final class DataFileWriter {
 
   /** Assembles the file, which needs at least one row. The writer cannot be used afterwards. */
   public EncodedFile finishFile(String path) {
+    return finishFile(path, SegmentSection.Encoder.NONE);
+  }
+
+  /** As the other overload, with the section that {@code sectionEncoder} returns. */
+  public EncodedFile finishFile(String path, SegmentSection.Encoder sectionEncoder) {
     if (rowCount == 0) {
       throw new IllegalStateException("A data file needs at least one row: path=" + path);
     }
@@ -353,23 +359,31 @@ public final class DataFileWriter {
     ByteSink trailer = new ByteSink();
     long trailerOffset = MAGIC.length;
     int footerBytes;
+    int widestColumnBytes =
+        widths.stream().mapToInt(ColumnWidth::computeRowBytes).max().orElseThrow();
+    Optional<SegmentSection> section;
     try (PageCodec codec = PageCodec.acquire()) {
       for (ColumnChunkWriter writer : writers) {
         chunks.add(writer.finishChunk(trailerOffset, parts, codec));
         trailerOffset += writer.getSizeBytes();
       }
+      long chunksEndOffset = trailerOffset;
+      WrittenColumns columns =
+          new WrittenColumns(
+              schema,
+              IntStream.range(0, writersByColumn.size()).mapToObj(this::describeChunks).toList(),
+              Lists.transform(index.getPages(), IndexSegment.Page::rows));
+      Optional<SegmentSection.Content> content =
+          sectionEncoder.encodeSection(columns, columns::getCompressedBytes, widestColumnBytes);
+      section =
+          content.map(
+              present ->
+                  SegmentSection.locateContent(
+                      sectionEncoder.getVersion(), present, chunksEndOffset));
+      content.ifPresent(present -> parts.addAll(present.parts()));
+      trailerOffset += SegmentSection.getSizeBytes(section);
       SecondaryIndexes secondaryIndexes =
-          SecondaryIndexes.buildIndexes(
-              new WrittenColumns(
-                  schema,
-                  IntStream.range(0, writersByColumn.size())
-                      .mapToObj(this::describeChunks)
-                      .toList(),
-                  Lists.transform(index.getPages(), IndexSegment.Page::rows)),
-              level,
-              trailer,
-              trailerOffset,
-              trailerOffset);
+          SecondaryIndexes.buildIndexes(columns, level, trailer, trailerOffset, chunksEndOffset);
       List<ColumnChunk> columnChunks = new ArrayList<>();
       for (int chunk = 0; chunk < chunks.size(); chunk++) {
         columnChunks.add(
@@ -384,7 +398,7 @@ public final class DataFileWriter {
           writeTail(
               Lists.transform(parts, ByteBuffer::wrap),
               trailer,
-              checksum -> new FileDirectory(chunks, segments, secondaryIndexes, checksum),
+              checksum -> new FileDirectory(chunks, segments, secondaryIndexes, checksum, section),
               createMetadata(columnChunks),
               codec);
     } catch (IOException exception) {
@@ -404,7 +418,9 @@ public final class DataFileWriter {
             index.getTimes(),
             rowChecksum,
             index.findHotBuckets(),
-            widths.stream().mapToInt(ColumnWidth::computeRowBytes).max().orElseThrow()),
+            widestColumnBytes,
+            sectionEncoder.getVersion(),
+            SegmentSection.getSizeBytes(section)),
         content.array());
   }
 

@@ -10,6 +10,7 @@ import io.loglake.format.encoding.ByteSource;
 import io.loglake.format.encoding.PageCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
@@ -23,8 +24,9 @@ record FileDirectory(
     List<Chunk> chunks,
     List<Segment> segments,
     SecondaryIndexes secondaryIndexes,
-    OptionalLong fileChecksum) {
-  static final int FORMAT_VERSION = 1;
+    OptionalLong fileChecksum,
+    Optional<SegmentSection> segmentSection) {
+  static final int FORMAT_VERSION = 2;
   private static final int MAGIC = 0x58494C4C; // "LLIX"
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
@@ -79,6 +81,7 @@ record FileDirectory(
     }
     secondaryIndexes.write(sink);
     fileChecksum.ifPresent(sink::writeVarLong);
+    segmentSection.ifPresent(section -> section.write(sink));
     byte[] block = codec.finishBlock();
     target.writeInt(MAGIC);
     target.writeInt(FORMAT_VERSION);
@@ -96,7 +99,7 @@ record FileDirectory(
       throw new IllegalStateException("Index magic number is missing");
     }
     int version = header.readInt();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "Unsupported data file version: path=%s, version=%d, supportedVersion=%d"
@@ -132,7 +135,10 @@ record FileDirectory(
             : SecondaryIndexes.NONE,
         source.getPosition() < endPosition
             ? OptionalLong.of(source.readVarLong())
-            : OptionalLong.empty());
+            : OptionalLong.empty(),
+        source.getPosition() < endPosition
+            ? Optional.of(SegmentSection.read(source))
+            : Optional.empty());
   }
 
   /** Returns the stored size of the directory at the start of {@code tail}. */

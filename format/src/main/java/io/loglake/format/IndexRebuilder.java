@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.apache.parquet.format.ColumnChunk;
@@ -30,8 +31,9 @@ import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a data file to another level without encoding its pages again. The copy has that level's
- * {@link SecondaryIndexes} after its index segments, and keeps the bytes of the old ones unused.
+ * Copies a data file without encoding its pages again, and appends a {@link SegmentSection}. A copy
+ * to another level also gets that level's {@link SecondaryIndexes}, and keeps the bytes of the old
+ * ones unused.
  */
 public final class IndexRebuilder {
   private static final ReadPriority PRIORITY = ReadPriority.BACKGROUND;
@@ -55,7 +57,10 @@ public final class IndexRebuilder {
    * bytes outside its pages, which the copy's checksum would hide.
    */
   public @Nullable EncodedFile tryCopyFile(
-      TableSchema schema, int level, Supplier<String> pathAllocator) {
+      TableSchema schema,
+      int level,
+      SegmentSection.Encoder sectionEncoder,
+      Supplier<String> pathAllocator) {
     pages.forEach(page -> fetchPage(schema.columns(), page).verifyPages());
     if (FileChecksum.hasMismatch(store, file)) {
       return null;
@@ -67,13 +72,20 @@ public final class IndexRebuilder {
     RowGroup rowGroup = metadata.getRow_groups().getFirst();
     int tailOffset = content.length - file.footerBytes();
     ByteSink trailer = new ByteSink();
+    WrittenColumns columns = describeColumns(schema, rowGroup);
+    long chunksEndOffset = rowGroup.getFile_offset() + rowGroup.getTotal_compressed_size();
+    Optional<SegmentSection.Content> sectionContent =
+        sectionEncoder.encodeSection(
+            columns, columns::getCompressedBytes, file.widestColumnBytes());
+    sectionContent.ifPresent(present -> present.parts().forEach(trailer::write));
+    Optional<SegmentSection> section =
+        sectionContent.map(
+            present ->
+                SegmentSection.locateContent(sectionEncoder.getVersion(), present, tailOffset));
     SecondaryIndexes indexes =
-        SecondaryIndexes.buildIndexes(
-            describeColumns(schema, rowGroup),
-            level,
-            trailer,
-            tailOffset,
-            rowGroup.getFile_offset() + rowGroup.getTotal_compressed_size());
+        level == file.level()
+            ? reader.getSecondaryIndexes()
+            : SecondaryIndexes.buildIndexes(columns, level, trailer, tailOffset, chunksEndOffset);
     FileDirectory directory = reader.getDirectory();
     int footerBytes;
     try (PageCodec codec = PageCodec.acquire()) {
@@ -82,7 +94,8 @@ public final class IndexRebuilder {
               List.of(ByteBuffer.wrap(content, 0, tailOffset)),
               trailer,
               checksum ->
-                  new FileDirectory(directory.chunks(), directory.segments(), indexes, checksum),
+                  new FileDirectory(
+                      directory.chunks(), directory.segments(), indexes, checksum, section),
               metadata,
               codec);
     } catch (IOException exception) {
@@ -101,7 +114,9 @@ public final class IndexRebuilder {
             file.times(),
             file.rowChecksum(),
             file.hotBucketRowCounts(),
-            file.widestColumnBytes()),
+            file.widestColumnBytes(),
+            sectionEncoder.getVersion(),
+            SegmentSection.getSizeBytes(section)),
         copy);
   }
 

@@ -11,7 +11,8 @@ import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
 /** The finished column chunks of a file, which index builders decode again. */
-record WrittenColumns(TableSchema schema, List<Chunks> columnChunks, List<RowRange> pages) {
+record WrittenColumns(TableSchema schema, List<Chunks> columnChunks, List<RowRange> pages)
+    implements FilePages {
   /**
    * The chunks of one column of the schema.
    *
@@ -24,8 +25,13 @@ record WrittenColumns(TableSchema schema, List<Chunks> columnChunks, List<RowRan
       Supplier<Statistics> statistics,
       IntFunction<FetchedRows> pageReader) {}
 
-  int getRowCount() {
-    return pages.getLast().end();
+  @Override
+  public FetchedRows fetchPage(Column column, int page) {
+    return getChunks(column).pageReader.apply(page);
+  }
+
+  long getCompressedBytes(Column column) {
+    return getChunks(column).compressedBytes;
   }
 
   Statistics getStatistics(Column column) {
@@ -34,13 +40,13 @@ record WrittenColumns(TableSchema schema, List<Chunks> columnChunks, List<RowRan
 
   List<Column> listColumnsBySize() {
     return schema.columns().stream()
-        .sorted(Comparator.comparingLong(column -> getChunks(column).compressedBytes))
+        .sorted(Comparator.comparingLong(this::getCompressedBytes))
         .toList();
   }
 
   /** May overwrite the arrays of {@code unused}. */
   ColumnVector decodePage(Column column, int page, @Nullable ColumnVector unused) {
-    return getChunks(column).pageReader.apply(page).decodeColumn(0, unused);
+    return fetchPage(column, page).decodeColumn(0, unused);
   }
 
   Chunks getChunks(Column column) {

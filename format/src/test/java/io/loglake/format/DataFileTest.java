@@ -56,7 +56,7 @@ class DataFileTest {
   static EncodedFile writeFile(RandomTable table, long seed) {
     if (table.isClustered && seed % 2 == 1) {
       return new IndexRebuilder(DataFileWriter.writeFile(table.schema, 1, "source", table.batches))
-          .tryCopyFile(table.schema, 2, () -> "file");
+          .tryCopyFile(table.schema, 2, SegmentSection.Encoder.NONE, () -> "file");
     }
     if (table.isClustered || seed % 2 == 0) {
       return DataFileWriter.writeFile(
@@ -151,12 +151,17 @@ class DataFileTest {
   void copiesOnlyAnIntactFileOfTheSameColumns() {
     RandomTable table = createTable(2);
     EncodedFile source = DataFileWriter.writeFile(table.schema, 1, "source", table.batches);
-    assertThat(new IndexRebuilder(source).tryCopyFile(createTable(1).schema, 2, () -> "copy"))
+    assertThat(
+            new IndexRebuilder(source)
+                .tryCopyFile(createTable(1).schema, 2, SegmentSection.Encoder.NONE, () -> "copy"))
         .isNull();
 
     source.content()[source.content().length / 2] ^= 1;
 
-    assertThatThrownBy(() -> new IndexRebuilder(source).tryCopyFile(table.schema, 2, () -> "copy"))
+    assertThatThrownBy(
+            () ->
+                new IndexRebuilder(source)
+                    .tryCopyFile(table.schema, 2, SegmentSection.Encoder.NONE, () -> "copy"))
         .hasMessageContaining("Data file is corrupted: path=source");
   }
 
@@ -323,10 +328,10 @@ class DataFileTest {
   @Test
   void rejectsUnknownVersion() {
     EncodedFile encoded = writeFile(new RandomTable(1, 10), 0);
-    encoded.content()[encoded.content().length - encoded.file().footerBytes() + Integer.BYTES] = 2;
+    encoded.content()[encoded.content().length - encoded.file().footerBytes() + Integer.BYTES] = 3;
     assertThatThrownBy(() -> openFile(encoded))
         .hasMessageContaining("Unsupported data file version")
-        .hasMessageContaining("version=2");
+        .hasMessageContaining("version=3");
   }
 
   @Test

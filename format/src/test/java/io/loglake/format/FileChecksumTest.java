@@ -18,7 +18,9 @@ class FileChecksumTest {
   @Test
   void coversTheIndexesAndTheFooterOfACopy() {
     EncodedFile source = DataFileWriter.writeFile(table.schema, 1, "source", table.batches);
-    EncodedFile copy = new IndexRebuilder(source).tryCopyFile(table.schema, 2, () -> "copy");
+    EncodedFile copy =
+        new IndexRebuilder(source)
+            .tryCopyFile(table.schema, 2, SegmentSection.Encoder.NONE, () -> "copy");
 
     assertThat(hasMismatch(source)).isFalse();
     assertThat(hasMismatch(copy)).isFalse();
@@ -30,7 +32,9 @@ class FileChecksumTest {
   void copiesNoFileWithACorruptFooter() {
     EncodedFile source = DataFileWriter.writeFile(table.schema, 1, "source", table.batches);
 
-    assertThat(new IndexRebuilder(flipBit(source, 1)).tryCopyFile(table.schema, 2, () -> "copy"))
+    assertThat(
+            new IndexRebuilder(flipBit(source, 1))
+                .tryCopyFile(table.schema, 2, SegmentSection.Encoder.NONE, () -> "copy"))
         .isNull();
   }
 

@@ -62,7 +62,7 @@ class ArchitectureTest {
       kafka:      core rpc catalog ingest
       writer:     core rpc catalog slices ingest
       importer:   core format catalog ingest
-      compaction: core rpc blob format catalog
+      compaction: core rpc blob format cache catalog
       iceberg:    core format catalog
       query:      core rpc catalog engine scan slices
       sql:        core rpc format catalog engine

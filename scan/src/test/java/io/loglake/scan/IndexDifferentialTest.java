@@ -9,6 +9,7 @@ import io.loglake.cache.segment.IndexBuilder;
 import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.shard.TableCache;
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Shard;
@@ -97,7 +98,9 @@ class IndexDifferentialTest {
       table = model.table;
       model.appendRows(40_000, 0);
       model.appendRows(20_000, 40);
+      model.appendRows(SegmentEncoder.MIN_LEVEL, 30_000, 2);
       checkShapes("initial rows");
+      assertThat(listSegments()).anyMatch(Segment::isStored);
       for (Map.Entry<String, Runnable> change : listChanges()) {
         change.getValue().run();
         model.appendRows(1 + random.nextInt(3000), random.nextBoolean() ? 100 : 2);

@@ -4,6 +4,7 @@ import static io.loglake.core.ShortLists.anyMatch;
 import static io.loglake.core.ShortLists.mapList;
 
 import com.google.common.base.Ascii;
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -11,6 +12,7 @@ import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange.Operation;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
+import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -101,9 +103,14 @@ final class ModelTable implements AutoCloseable {
 
   /** Appends a file, of whose rows {@code latePercent} have any earlier time. */
   void appendRows(int rowCount, int latePercent) {
+    appendRows(0, rowCount, latePercent);
+  }
+
+  /** As the other overload. A large file of level 2 or 3 has a stored segment. */
+  void appendRows(int level, int rowCount, int latePercent) {
     List<Map<Field, Object>> rows =
         Stream.generate(() -> createRow(latePercent)).limit(rowCount).toList();
-    commitRows(Operation.APPEND, 0, rows, List.of());
+    commitRows(Operation.APPEND, level, rows, List.of());
   }
 
   /** Rewrites about half of the files without the rows of one campaign and of some users. */
@@ -201,10 +208,12 @@ final class ModelTable implements AutoCloseable {
                   Stream.of(0L, nextOffset++, nowMillis))
               .toList());
     }
+    List<Batch> batches =
+        List.of(Vectors.createBatch(mapList(table.schema.columns(), Column::type), values));
     DataFile file =
-        table.writeFile(
-            level,
-            List.of(Vectors.createBatch(mapList(table.schema.columns(), Column::type), values)));
+        level < SegmentEncoder.MIN_LEVEL
+            ? table.writeFile(level, batches)
+            : table.writeStoredFile(batches);
     removedFiles.forEach(rowsByFile::remove);
     rowsByFile.put(file, rows);
     table.commitChange(operation, List.of(file), removedFiles);

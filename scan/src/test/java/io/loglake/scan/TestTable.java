@@ -2,6 +2,7 @@ package io.loglake.scan;
 
 import io.loglake.cache.segment.BackgroundReadContext;
 import io.loglake.cache.segment.ReadContext;
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
@@ -28,6 +29,7 @@ import io.loglake.engine.plan.PlanNode;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
+import io.loglake.format.RowSorter;
 import io.loglake.scan.streaming.StreamingPolicy;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -163,6 +165,18 @@ final class TestTable implements AutoCloseable {
     EncodedFile file =
         DataFileWriter.writeFile(
             schema, level, "data/" + fileCount.incrementAndGet() + ".parquet", batches);
+    store.writeObject(file.file().path(), file.content()).join();
+    return file.file();
+  }
+
+  /** Writes a file of level 2 as compaction does, with a stored segment if it has enough rows. */
+  DataFile writeStoredFile(List<Batch> batches) {
+    DataFileWriter writer = new DataFileWriter(schema, SegmentEncoder.MIN_LEVEL);
+    writer.appendRows(batches, RowSorter.sortRows(schema, batches));
+    EncodedFile file =
+        writer.finishFile(
+            "data/" + fileCount.incrementAndGet() + ".parquet",
+            SegmentEncoder.selectEncoder(SegmentEncoder.MIN_LEVEL));
     store.writeObject(file.file().path(), file.content()).join();
     return file.file();
   }

@@ -1,5 +1,6 @@
 package io.loglake.bench.common;
 
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.catalog.CatalogSnapshot;
@@ -112,7 +113,10 @@ public final class ProfileTables {
       ClusterConnection cluster, TableDefinition table, List<Batch> batches, int level) {
     DataFileWriter writer = new DataFileWriter(table.schema(), level);
     writer.appendRows(batches, RowSorter.sortRows(table.schema(), batches));
-    EncodedFile encoded = writer.finishFile(cluster.getCatalog().allocateFilePath(table.tableId()));
+    EncodedFile encoded =
+        writer.finishFile(
+            cluster.getCatalog().allocateFilePath(table.tableId()),
+            SegmentEncoder.selectEncoder(level));
     Futures.await(cluster.getObjectStore().writeObject(encoded.file().path(), encoded.content()));
     return encoded.file();
   }

@@ -7,6 +7,7 @@ import io.loglake.bench.oracle.MissingRows;
 import io.loglake.bench.query.Dataset;
 import io.loglake.bench.table.EventChunk;
 import io.loglake.bench.table.EventOrder;
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.compaction.CompactionSettings;
 import io.loglake.compaction.MergePreview;
 import io.loglake.core.config.Settings;
@@ -332,12 +333,15 @@ final class LayoutSimulation {
             Long.toString(fileCount++),
             level,
             rowCount,
-            (long) (rowCount * bytesPerRow),
+            (long) (rowCount * bytesPerRow * SegmentEncoder.getSizeFactor(level)),
             0,
             buckets,
             times,
             0,
-            hotRowCounts);
+            hotRowCounts,
+            0,
+            SegmentEncoder.VERSION,
+            0);
     PlannedFile file = new PlannedFile(metadata, rowSets, nowMillis);
     if (policy.isCandidate(metadata)) {
       candidatesByPath.put(metadata.path(), file);

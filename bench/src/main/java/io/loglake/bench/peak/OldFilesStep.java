@@ -105,7 +105,10 @@ final class OldFilesStep implements Callable<Integer> {
                       file.times().minMillis() - shiftMillis,
                       file.times().maxMillis() - shiftMillis),
                   file.rowChecksum(),
-                  file.hotBucketRowCounts()));
+                  file.hotBucketRowCounts(),
+                  file.widestColumnBytes(),
+                  file.segmentVersion(),
+                  file.segmentBytes()));
         }
       }
     }

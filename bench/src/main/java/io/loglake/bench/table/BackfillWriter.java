@@ -1,6 +1,7 @@
 package io.loglake.bench.table;
 
 import io.loglake.bench.common.Benchmarks;
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
@@ -173,7 +174,9 @@ public final class BackfillWriter implements AutoCloseable {
     String path = catalog.allocateFilePath(table.getDefinition().tableId());
     return writer.getRowCount() == 0
         ? Optional.empty()
-        : Optional.of(writer.finishFile(BucketPaths.addBuckets(path, buckets)));
+        : Optional.of(
+            writer.finishFile(
+                BucketPaths.addBuckets(path, buckets), SegmentEncoder.selectEncoder(level)));
   }
 
   private <T> T runEncoder(Supplier<T> encoder) {

@@ -50,11 +50,8 @@ public final class CodeColumnEncoder implements AutoCloseable {
     if (!dictionary.tryPublishCodes()) {
       return null;
     }
-    int bits = PackedIntegers.computeBits(dictionary.getCodeLimit() - 1);
-    bits = bits > PackedCodes.MAX_BITS ? Math.max(bits, Character.SIZE) : bits;
-    try (FixedColumnBuilder column = new FixedColumnBuilder(codes, 0, bits, rows)) {
-      return column.buildCodes(encoder.getCodeSample());
-    }
+    return new FixedColumnBuilder(codes, 0, FixedColumnSections.computeCodeBits(dictionary), rows)
+        .buildCodes(encoder.getCodeSample());
   }
 
   @Override

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * occur.
  */
 final class NumberColumnEncoder {
-  private static final int SPARSE_DENSITY_DIVISOR = 4;
 
   private final boolean isNarrow;
   private long origin;
@@ -54,12 +53,11 @@ final class NumberColumnEncoder {
       long base = minValue == Long.MIN_VALUE ? origin : minValue - 1;
       long maxStored = valueCount == 0 ? 0 : minValue == Long.MIN_VALUE ? -1 : maxValue - base;
       boolean isSparse =
-          valueCount < inputRowCount / SPARSE_DENSITY_DIVISOR && rows.runCount < rows.getRowCount();
-      try (FixedColumnBuilder column =
-          new FixedColumnBuilder(
-              input, base - origin, PackedIntegers.computeBits(maxStored), rows)) {
-        return column.buildNumbers(base, isSparse);
-      }
+          FixedColumnSections.prefersSparseLayout(
+              valueCount, inputRowCount, rows.runCount == rows.getRowCount());
+      return new FixedColumnBuilder(
+              input, base - origin, PackedIntegers.computeBits(maxStored), rows)
+          .buildNumbers(base, isSparse);
     }
   }
 

@@ -42,12 +42,22 @@ public final class RunKeys implements AutoCloseable {
    */
   public void addRuns(ColumnVector keys, int[] runKeys, int count) {
     if (keys instanceof BytesVector text) {
-      int usedCount = markKeyStarts(runKeys, count);
+      int usedCount = markKeyStarts(runKeys, count, -1);
       addText(
           KeyPacking.packKeys(usedCount == text.size() ? text : text.gather(runKeys, usedCount)));
     } else {
       numbers.add(DensePage.of(keys.gather(runKeys, count)));
     }
+    runCount += count;
+  }
+
+  /**
+   * As {@link #addRuns}, for text keys in the form of {@link KeyPacking}. The key of the first run
+   * may equal that of the last run so far.
+   */
+  public void addPackedRuns(BytesVector packed, int[] runKeys, int count) {
+    int usedCount = markKeyStarts(runKeys, count, isLastKey(packed, runKeys[0]) ? runKeys[0] : -1);
+    addText(usedCount == packed.size() ? packed : packed.gather(runKeys, usedCount));
     runCount += count;
   }
 
@@ -74,11 +84,11 @@ public final class RunKeys implements AutoCloseable {
 
   /**
    * Extends the directory, moves the distinct {@code runKeys} to the start, and returns their
-   * count.
+   * count. Omits {@code addedKey}, the position of a key that was added before, or -1.
    */
-  private int markKeyStarts(int[] runKeys, int count) {
+  private int markKeyStarts(int[] runKeys, int count, int addedKey) {
     int usedCount = 0;
-    for (int index = 0, previousKey = -1; index < count; index++) {
+    for (int index = 0, previousKey = addedKey; index < count; index++) {
       int run = runCount + index;
       if (run % Integer.SIZE == 0) {
         directory.add((long) (keyCount + usedCount) << Integer.SIZE);
@@ -90,6 +100,20 @@ public final class RunKeys implements AutoCloseable {
       usedCount += startsKey;
     }
     return usedCount;
+  }
+
+  private boolean isLastKey(BytesVector packed, int position) {
+    if (keyCount == 0 || packed.isNull(position) != (hasNullKey && keyCount == 1)) {
+      return false;
+    }
+    int start = NativeMemory.getInt(offsets.getAddress(), keyCount - 1);
+    return bytes
+            .asSegment()
+            .asSlice(start, byteCount - start)
+            .mismatch(
+                MemorySegment.ofArray(packed.bytes())
+                    .asSlice(packed.offsets()[position], packed.getLength(position)))
+        < 0;
   }
 
   private void addText(BytesVector packed) {

@@ -172,8 +172,10 @@ public final class Runs {
     private long minTime = Long.MAX_VALUE;
     private long maxTime = Long.MIN_VALUE;
 
-    public int getRowCount() {
-      return rowCount;
+    public Builder() {}
+
+    public Builder(int expectedRunCount) {
+      records.resize(RECORD_BYTES * (expectedRunCount + 1L));
     }
 
     /**

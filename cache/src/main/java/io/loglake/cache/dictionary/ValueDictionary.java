@@ -58,11 +58,15 @@ public final class ValueDictionary {
     this.type = type;
     this.budget = budget;
     table = ValueTable.create(type, budget::addBytes);
-    isFull =
-        switch (type.kind()) {
-          case BOOLEAN, INTEGER, BIGINT, DATE, VARCHAR -> false;
-          default -> true;
-        };
+    isFull = !supportsType(type);
+  }
+
+  /** Returns whether the values of {@code type} can get codes. */
+  public static boolean supportsType(DataType type) {
+    return switch (type.kind()) {
+      case BOOLEAN, INTEGER, BIGINT, DATE, VARCHAR -> true;
+      default -> false;
+    };
   }
 
   /** Returns all values on the heap; code {@code c} is at position {@code c - 1}. */
@@ -170,6 +174,23 @@ public final class ValueDictionary {
     return text.getMaxValueBytes() <= MAX_UNMEASURED_VALUE_BYTES
         ? (long) rowCount * text.getMaxValueBytes()
         : text.measureValues(codes.get());
+  }
+
+  /**
+   * Returns {@link #NULL_CODE} and then the code of each of the flat {@code entries}, or null if
+   * the dictionary is full. The entries are the distinct values of {@code addedRowCount} rows, of
+   * which {@code addedValueCount} are not NULL.
+   */
+  public int @Nullable [] tryAddEntries(
+      ColumnVector entries, long addedRowCount, long addedValueCount) {
+    countRows(addedRowCount, addedValueCount);
+    int[] codes = new int[entries.size() + 1];
+    if (isFull || !tryInsertValues(entries, codes) || !tryPublishCodes()) {
+      return null;
+    }
+    System.arraycopy(codes, 0, codes, 1, entries.size());
+    codes[0] = NULL_CODE;
+    return codes;
   }
 
   /** Frees the memory. Decoding a code fails from now on. */

@@ -6,6 +6,7 @@ import io.loglake.cache.block.BlockKey.Structure;
 import io.loglake.cache.column.ColumnCodec;
 import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.order.RowOrder;
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.core.cost.BlockKind;
 import io.loglake.core.cost.CostModel;
 import io.loglake.core.table.Column;
@@ -200,6 +201,11 @@ public final class Segment {
     return keys != null || !matchedRows.isEmpty();
   }
 
+  /** Returns whether the blocks come from the stored segment of one file, without a sort. */
+  public boolean isStored() {
+    return files.size() == 1 && !isPartial() && SegmentEncoder.hasSegment(files.getFirst());
+  }
+
   public boolean isInMemory(List<Column> columns) {
     return listBlockKeys(columns).stream().allMatch(blocks::isInMemory);
   }
@@ -284,7 +290,11 @@ public final class Segment {
 
   /** Returns the CPU time of building a block from files on this machine. */
   public long estimateLoadNanos(BlockKind kind) {
-    return (long) (CostModel.getLoadNanosPerRow(kind) * estimatedRowCount);
+    return (long)
+        ((isStored()
+                ? CostModel.getStoredLoadNanosPerRow(kind)
+                : CostModel.getLoadNanosPerRow(kind))
+            * estimatedRowCount);
   }
 
   private double getFetchCostFactor() {

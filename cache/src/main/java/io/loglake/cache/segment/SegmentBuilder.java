@@ -15,9 +15,13 @@ import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.derived.DerivationFailedException;
+import io.loglake.cache.derived.DerivedColumn;
+import io.loglake.cache.derived.DerivedColumns;
 import io.loglake.cache.order.RowOrder;
 import io.loglake.cache.source.FileReaders;
 import io.loglake.cache.source.PageDecoder;
+import io.loglake.cache.stored.StoredField;
+import io.loglake.cache.stored.StoredRows;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
@@ -33,8 +37,10 @@ import io.loglake.format.FetchedRows;
 import io.loglake.format.MatchedRows;
 import io.loglake.format.RowRange;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -120,6 +126,10 @@ public final class SegmentBuilder {
     if (hasRequired && missing.isEmpty()) {
       return;
     }
+    if (segment.isStored()) {
+      loadStoredSegment(columns, missing, priority);
+      return;
+    }
     Segment.Origin origin = segment.origin;
     if (origin != null
         && (hasRequired || requiredKey != Structure.KEYS)
@@ -171,6 +181,100 @@ public final class SegmentBuilder {
           encodeSegment(
               group, fetchColumns(fetched, fileRows, priority), null, fileRows, clusterColumn);
         });
+  }
+
+  /** Loads those of the {@code missing} columns that the stored segment lacks from pages. */
+  private void loadStoredSegment(
+      List<Column> columns, List<Column> missing, ReadPriority priority) {
+    boolean isRecovered =
+        Futures.await(table.getReaders().openSegment(segment.files.getFirst()))
+            .readRows(
+                schema,
+                segment.shard,
+                segment.partIndex,
+                segment.partCount,
+                priority,
+                rows -> copyStoredBlocks(rows, columns, missing, priority));
+    if (isRecovered) {
+      table.getLoader().recordRecoveredLoad();
+    }
+    List<Column> remaining =
+        missing.stream().filter(column -> !blocks.containsKey(getBlockKey(column))).toList();
+    if (!remaining.isEmpty()) {
+      Segment.Origin origin = Objects.requireNonNull(segment.origin);
+      loadInGroups(
+          remaining,
+          List.of(),
+          origin.fileRows(),
+          priority,
+          group -> loadInKnownOrder(group, false, origin, priority));
+    }
+  }
+
+  private void copyStoredBlocks(
+      StoredRows rows, List<Column> columns, List<Column> missing, ReadPriority priority) {
+    Map<ColumnCodec, StoredField> fieldByCodec = new LinkedHashMap<>();
+    for (Column column : missing) {
+      ColumnCodec codec = (ColumnCodec) getBlockKey(column);
+      if (findStoredField(column) instanceof StoredField field
+          && rows.trySelectColumn(field, codec.getDictionary())) {
+        fieldByCodec.put(codec, field);
+      }
+    }
+    Set<Structure> structures =
+        selectStructures(columns, fieldByCodec.size() < missing.size(), priority);
+    fetchedBytes += rows.fetchSlices(structures);
+    for (Structure structure : structures) {
+      insertBlock(
+          structure,
+          switch (structure) {
+            case RUNS -> {
+              Block runs = rows.buildRuns();
+              segment.origin =
+                  new Segment.Origin(List.of(rows.listFileRows()), null, new Runs(runs).getTimes());
+              yield runs;
+            }
+            case TIMES ->
+                rows.buildTimes(new Runs(Objects.requireNonNull(blocks.get(Structure.RUNS))));
+            case KEYS -> rows.buildKeys();
+            case SOURCE_ROWS -> rows.buildPositions();
+          });
+    }
+    fieldByCodec.forEach((codec, field) -> insertBlock(codec, rows.buildColumn(field)));
+  }
+
+  /**
+   * Returns the structure to build from a stored segment, with the runs first, and acquires the
+   * part that the load reads. Many scans need no times although they have a time range, and most
+   * need no positions, so a scan gets those only on request.
+   */
+  private Set<Structure> selectStructures(
+      List<Column> columns, boolean readsPages, ReadPriority priority) {
+    Set<Structure> structures = EnumSet.noneOf(Structure.class);
+    for (Structure structure : Structure.values()) {
+      boolean isRead =
+          structure == requiredKey
+              || structure == Structure.RUNS
+              || (structure == Structure.SOURCE_ROWS && readsPages);
+      boolean isExpected =
+          priority != ReadPriority.SCAN
+              || (structure == Structure.KEYS
+                  && columns.contains(schema.getColumn(schema.bucketFieldId())));
+      if (isRead ? !tryAcquire(structure) : isExpected && !segment.blocks.contains(structure)) {
+        structures.add(structure);
+      }
+    }
+    return structures;
+  }
+
+  private @Nullable StoredField findStoredField(Column column) {
+    if (!DerivedColumns.isDerived(column)) {
+      return new StoredField(column.fieldId(), null);
+    }
+    DerivedColumn derived = table.getDerivedColumns().getState(column);
+    return derived.findMapKey() instanceof String key
+        ? new StoredField(derived.getInputs().getFirst().fieldId(), key)
+        : null;
   }
 
   /**

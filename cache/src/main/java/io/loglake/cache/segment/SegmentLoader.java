@@ -48,6 +48,7 @@ public final class SegmentLoader implements AutoCloseable {
   private final LoadQueue largeLoads;
   private final AtomicLong nextSequence = new AtomicLong();
   private final Counter remoteBytes;
+  private final Counter recoveredLoads;
   private final LoadMemory memory;
 
   /** The CPU time of large loads of evicted blocks for scans, and the time of their disk reads. */
@@ -106,8 +107,14 @@ public final class SegmentLoader implements AutoCloseable {
             nanos -> (nanos.sum() + firstLoadNanos.sum()) / 1e9);
 
     remoteBytes = node.meterRegistry().counter("loglake.cache.loaded.bytes");
+    recoveredLoads = node.meterRegistry().counter("loglake.cache.recovered.loads");
     node.meterRegistry()
         .gauge("loglake.cache.queued.loads", largeLoads, queue -> queue.executor.getQueue().size());
+  }
+
+  /** Counts a load whose stored segment is corrupt. */
+  void recordRecoveredLoad() {
+    recoveredLoads.increment();
   }
 
   public LoadMemory getMemory() {

@@ -2,6 +2,7 @@ package io.loglake.cache.shard;
 
 import io.loglake.cache.segment.RowWeights;
 import io.loglake.cache.segment.Segment;
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.Shard;
@@ -106,6 +107,15 @@ public final class FileSet {
             * Math.max(
                 RowWeights.computeRowWeight(file),
                 file.sizeBytes() / Math.max(1, file.rowCount()) / 48));
+  }
+
+  /**
+   * Returns whether {@code file} starts in a set of its own, so that a miss reads its stored
+   * segment.
+   */
+  static boolean isStoredAlone(DataFile file, Shard shard) {
+    return SegmentEncoder.hasSegment(file)
+        && estimateRowCount(file, shard) >= SegmentEncoder.MIN_ROWS;
   }
 
   /**

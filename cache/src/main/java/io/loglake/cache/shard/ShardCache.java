@@ -430,6 +430,10 @@ public final class ShardCache {
                     .thenComparingLong(file -> file.times().maxMillis())
                     .thenComparing(DataFile::path))
             .toList()) {
+      if (FileSet.isStoredAlone(file, shard)) {
+        sets.add(getFileSet(List.of(file)));
+        continue;
+      }
       long fileWeight = FileSet.estimateWeight(table, file, shard);
       if (!pack.isEmpty()
           && (weight + fileWeight > table.getSegmentRows()

@@ -404,6 +404,7 @@ public final class ShardMaintenance {
       for (FileSet set : sets) {
         if (set.isFresh() != isFresh
             || set.segments.size() > 1
+            || isKeptStored(set)
             || !set.segments.getFirst().hasStructure()) {
           continue;
         }
@@ -427,6 +428,15 @@ public final class ShardMaintenance {
     }
     merges.removeIf(inputs -> inputs.size() < 2);
     return merges;
+  }
+
+  /**
+   * A merged set is quicker to scan, but a miss sorts its rows again. So only stored segments of
+   * the last day merge, which the cache protects.
+   */
+  private boolean isKeptStored(FileSet set) {
+    return FileSet.isStoredAlone(set.files.getFirst(), shard.shard)
+        && !table.isRecent(set.maxTimeMillis);
   }
 
   private void mergeSets(List<FileSet> inputs) {

@@ -5,6 +5,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import io.loglake.cache.dictionary.CacheWeights;
+import io.loglake.cache.stored.SegmentEncoder;
+import io.loglake.cache.stored.StoredSegment;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
@@ -44,9 +46,15 @@ public final class FileReaders {
 
   /** {@code sliceByColumn} has the reads of {@link #prefetchSlice}. */
   private record OpenFile(
-      DataFileReader reader, PageCache pages, Map<Column, CompletableFuture<Void>> sliceByColumn) {
+      DataFileReader reader,
+      StoredSegment segment,
+      PageCache pages,
+      Map<Column, CompletableFuture<Void>> sliceByColumn) {
     int getWeight() {
-      return (int) Math.min(Integer.MAX_VALUE, reader.getSizeBytes() + pages.getSizeBytes());
+      return (int)
+          Math.min(
+              Integer.MAX_VALUE,
+              reader.getSizeBytes() + segment.estimateHeapBytes() + pages.getSizeBytes());
     }
   }
 
@@ -66,6 +74,11 @@ public final class FileReaders {
 
   public CompletableFuture<DataFileReader> openReader(DataFile file) {
     return openFile(file).thenApply(OpenFile::reader);
+  }
+
+  /** {@code file} must {@link SegmentEncoder#hasSegment have a stored segment}. */
+  public CompletableFuture<StoredSegment> openSegment(DataFile file) {
+    return openFile(file).thenApply(OpenFile::segment);
   }
 
   /** Fails if the footer of {@code file} cannot be read now, even if a reader is open. */
@@ -154,7 +167,9 @@ public final class FileReaders {
           PageCache pages = new PageCache(store, () -> updateWeight(file.path()));
           return DataFileReader.open(
                   file.level() == 0 ? pages : store, file, INDEX_PRIORITY, dictionaries)
-              .thenApply(reader -> new OpenFile(reader, pages, new HashMap<>()));
+              .thenApply(
+                  reader ->
+                      new OpenFile(reader, new StoredSegment(reader), pages, new HashMap<>()));
         });
   }
 

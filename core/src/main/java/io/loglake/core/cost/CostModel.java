@@ -41,6 +41,19 @@ public final class CostModel {
     };
   }
 
+  /**
+   * As {@link #getLoadNanosPerRow}, for a file with a stored segment. That has most narrow columns,
+   * but not all.
+   */
+  public static double getStoredLoadNanosPerRow(BlockKind kind) {
+    return switch (kind) {
+      case RUNS, KEYS, SOURCE_ROWS, TIMES -> 1;
+      case NARROW_COLUMN, DOUBLE_COLUMN -> 2;
+      case DERIVED_COLUMN -> 10;
+      case WIDE_COLUMN, TEXT_INDEX, INDEX -> getLoadNanosPerRow(kind);
+    };
+  }
+
   /** Returns the cost of a load over that from files on the node's own disk. */
   public static double getFetchFactor(boolean isLocal) {
     return isLocal ? 1 : REMOTE_LOAD_FACTOR;

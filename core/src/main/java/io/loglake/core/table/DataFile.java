@@ -1,5 +1,6 @@
 package io.loglake.core.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
 
 /**
@@ -13,6 +14,8 @@ import java.util.Map;
  * @param hotBucketRowCounts the row counts of the few buckets far larger than the others
  * @param widestColumnBytes the decoded bytes a row of the largest text or map column, where that
  *     column is densest; 0 if unknown
+ * @param segmentVersion the format of the file's stored segment; 0 if its writer considered none
+ * @param segmentBytes the size of the stored segment; 0 if there is none
  */
 public record DataFile(
     String path,
@@ -24,7 +27,37 @@ public record DataFile(
     TimeRange times,
     long rowChecksum,
     Map<Integer, Long> hotBucketRowCounts,
-    int widestColumnBytes) {
+    int widestColumnBytes,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int segmentVersion,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int segmentBytes) {
+
+  /** Creates the entry of a file without a stored segment. */
+  public DataFile(
+      String path,
+      int level,
+      long rowCount,
+      long sizeBytes,
+      int footerBytes,
+      BucketRange buckets,
+      TimeRange times,
+      long rowChecksum,
+      Map<Integer, Long> hotBucketRowCounts,
+      int widestColumnBytes) {
+    this(
+        path,
+        level,
+        rowCount,
+        sizeBytes,
+        footerBytes,
+        buckets,
+        times,
+        rowChecksum,
+        hotBucketRowCounts,
+        widestColumnBytes,
+        0,
+        0);
+  }
+
   public DataFile(
       String path,
       int level,
@@ -60,6 +93,8 @@ public record DataFile(
         times,
         rowChecksum,
         hotBucketRowCounts,
-        widestColumnBytes);
+        widestColumnBytes,
+        segmentVersion,
+        segmentBytes);
   }
 }

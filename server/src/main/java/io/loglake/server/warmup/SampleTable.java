@@ -1,10 +1,12 @@
 package io.loglake.server.warmup;
 
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.VectorBuilder;
 import io.loglake.format.DataFileWriter;
 import io.loglake.format.EncodedFile;
+import io.loglake.format.RowSorter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -86,7 +88,9 @@ final class SampleTable {
     }
     int rowCount = builders.getFirst().size();
     Batch rows = new Batch(builders.stream().map(VectorBuilder::build).toList(), rowCount);
-    return DataFileWriter.writeFile(schema, level, "", List.of(rows));
+    DataFileWriter writer = new DataFileWriter(schema, level);
+    writer.appendRows(List.of(rows), RowSorter.sortRows(schema, List.of(rows)));
+    return writer.finishFile("", SegmentEncoder.selectEncoder(level));
   }
 
   private void appendSession(List<VectorBuilder> builders, long startMillis, long endMillis) {

@@ -1,0 +1,47 @@
+package io.loglake.cache.stored;
+
+import io.loglake.cache.block.IntRanges;
+import io.loglake.cache.order.SortedBatches;
+
+/** The times of one slice, as the difference of each row from the row before it in its run. */
+final class TimeSlice {
+  /** Each group of this many rows has its own bit width. */
+  private static final int GROUP_ROWS = 64;
+
+  private TimeSlice() {}
+
+  static void write(SortedBatches batch, SliceOutput output) {
+    int rowCount = batch.getRowCount();
+    long[] times = batch.getTimes();
+    long[] differences = new long[rowCount];
+    for (int row = 1; row < rowCount; row++) {
+      differences[row] = times[row] - times[row - 1];
+    }
+    int[] runStarts = batch.getRunStarts();
+    for (int run = 0; run < batch.getRunCount(); run++) {
+      differences[runStarts[run]] = 0;
+    }
+    output.divideValues(differences, rowCount);
+    for (int start = 0; start < rowCount; start += GROUP_ROWS) {
+      output.writePacked(differences, start, Math.min(rowCount, start + GROUP_ROWS));
+    }
+    output.finishSlice();
+  }
+
+  /**
+   * Writes the running sum of the differences to {@code sums}. It wraps around, but the sums of two
+   * rows of one run differ as their times do.
+   */
+  static void read(SliceInput input, int rowCount, int[] sums) {
+    int divisor = input.getSource().readVarInt();
+    int[] differences = new int[GROUP_ROWS + IntRanges.PADDING];
+    for (int start = 0, sum = 0; start < rowCount; start += GROUP_ROWS) {
+      int count = Math.min(GROUP_ROWS, rowCount - start);
+      input.readInts(count, differences);
+      for (int index = 0; index < count; index++) {
+        sum += divisor * differences[index];
+        sums[start + index] = sum;
+      }
+    }
+  }
+}
