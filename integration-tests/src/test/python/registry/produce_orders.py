@@ -43,6 +43,7 @@ ORDER_SCHEMA = {
         {"name": "tags", "type": {"type": "map", "values": "string"}},
     ],
 }
+JSON_SCHEMA = {"$schema": "http://json-schema.org/draft-07/schema#", "title": "Order", "type": "object"}
 
 
 def create_order(number: int) -> dict[str, Any]:
@@ -102,7 +103,7 @@ def produce_orders(kafka: str, url: str, ca_file: str, login: str, order_count: 
             lambda order: convert_to_message(order_message, order),
         ),
         "json": (
-            JSONSerializer('{"title": "Order", "type": "object"}', registry),
+            JSONSerializer(json.dumps(JSON_SCHEMA), registry),
             lambda order: json.loads(json.dumps(order, default=str)),
         ),
     }
