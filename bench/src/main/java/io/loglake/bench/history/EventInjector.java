@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ record EventInjector(BenchmarkTable table, @Nullable LocalCluster localCluster, 
                 "The day was written before, or needs a longer --event-duration");
         case SLOW_NODE -> throttleNode(event.endMillis());
         case ZONE_DOWN -> killZone((event.startMillis() + 2 * event.endMillis()) / 3);
+        case RESTART -> restartQueryNodes();
+        // HistoryTraffic raises its rates.
+        case BURST, OVERLOAD -> {}
       }
     } catch (IOException | LogLakeException exception) {
       errors.recordError(getErrorKind(kind), exception.getMessage());
@@ -82,6 +86,15 @@ record EventInjector(BenchmarkTable table, @Nullable LocalCluster localCluster, 
   private void throttleNode(long endMillis) throws IOException {
     if (localCluster != null) {
       new NodeFaults(localCluster).throttleNode(endMillis);
+    }
+  }
+
+  private void restartQueryNodes() {
+    if (localCluster != null) {
+      List<String> nodeIds =
+          localCluster.getNodeIds().stream().filter(id -> id.startsWith("query-")).toList();
+      localCluster.killNodes(nodeIds);
+      localCluster.launchNodes(nodeIds);
     }
   }
 

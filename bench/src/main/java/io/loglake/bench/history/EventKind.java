@@ -4,19 +4,32 @@ import java.util.Locale;
 
 /** The disturbances that can follow the normal phase, in the order in which they run. */
 enum EventKind {
-  EXPIRY(1.5, 1.2),
-  BACKFILL(1.5, 1.2),
-  SLOW_NODE(2, 1.5),
-  ZONE_DOWN(2.5, 1.7);
+  EXPIRY(Measure.SLOWDOWN, 1.5, 1.2),
+  BACKFILL(Measure.SLOWDOWN, 1.5, 1.2),
+  SLOW_NODE(Measure.SLOWDOWN, 2, 1.5),
+  ZONE_DOWN(Measure.SLOWDOWN, 2.5, 1.7),
+  BURST(Measure.RECOVERY_SECONDS, 20, 10),
+  RESTART(Measure.RECOVERY_SECONDS, 60, 30),
+  OVERLOAD(Measure.FINISHED_SHARE, 0.9, 1);
 
-  /** The floor of the p99 during the event over the normal p99. */
-  final double floorRatio;
+  final Measure measure;
+  final double floor;
+  final double goal;
 
-  final double goalRatio;
+  /** What the figure of an event is. */
+  enum Measure {
+    /** The worse of the dashboard and the ad hoc p99 over its normal value. */
+    SLOWDOWN,
+    /** See {@link Recovery#computeRecoverySeconds}. */
+    RECOVERY_SECONDS,
+    /** See {@link Recovery#computeFinishedShare}. */
+    FINISHED_SHARE
+  }
 
-  EventKind(double floorRatio, double goalRatio) {
-    this.floorRatio = floorRatio;
-    this.goalRatio = goalRatio;
+  EventKind(Measure measure, double floor, double goal) {
+    this.measure = measure;
+    this.floor = floor;
+    this.goal = goal;
   }
 
   /** Returns the name on the command line, such as {@code slow-node}. */

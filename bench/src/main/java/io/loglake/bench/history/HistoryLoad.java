@@ -22,7 +22,7 @@ final class HistoryLoad {
       names = "--scans",
       paramLabel = "N",
       description =
-          "Mean open-loop scans a second. Default: the floor of the nearest size, which is 100 at --scale 0.03, 40 at 0.1 and 20 at 1.")
+          "Mean open-loop scans a second. Default: the floor of the nearest size, which is 300 at --scale 0.03, 100 at 0.1 and 20 at 1.")
   private @Nullable Double scansPerSecond;
 
   @Option(

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  *
  * @param phases the normal time, the merges in it, the events, and then each minute
  * @param slowdowns by event, the worse of the dashboard and the ad hoc p99 over its normal value
+ * @param recoveries the figures of the other events; see {@link EventKind.Measure}
  * @param maxCacheBytes by gauge {@code loglake_cache_NAME_bytes}, the largest sum over all nodes
  * @param storeReadBytes what query nodes read from the blob service
  * @param remoteReadShare NaN unless query nodes have the blob role
@@ -39,6 +40,7 @@ record HistoryReport(
     Map<String, Latencies> finishedByShape,
     List<Phase> phases,
     Map<String, Double> slowdowns,
+    Map<String, Double> recoveries,
     long storedBytes,
     long fileCount,
     Map<String, Double> maxCacheBytes,
@@ -92,6 +94,7 @@ record HistoryReport(
     Phase merges = Phase.summarize(MERGES, measured, isMerging);
     List<Phase> phases = new ArrayList<>(List.of(normal, merges));
     Map<String, Double> slowdowns = new LinkedHashMap<>();
+    Map<String, Double> recoveries = new LinkedHashMap<>();
     if (merges.dashboard.count() > 0) {
       slowdowns.put(
           MERGES, merges.computeSlowdown(Phase.summarize("", measured, isMerging.negate())));
@@ -104,7 +107,22 @@ record HistoryReport(
               all,
               millis -> millis >= event.startMillis() && millis < event.endMillis()));
       if (!first.errors().containsKey(EventInjector.getErrorKind(kind))) {
-        slowdowns.put(kind.toString(), phases.getLast().computeSlowdown(normal));
+        switch (kind.measure) {
+          case SLOWDOWN -> slowdowns.put(kind.toString(), phases.getLast().computeSlowdown(normal));
+          case RECOVERY_SECONDS ->
+              recoveries.put(
+                  kind.toString(),
+                  Recovery.computeRecoverySeconds(
+                      all,
+                      event.startMillis()
+                          + (kind == EventKind.BURST ? HistoryTraffic.BURST_MILLIS : 0),
+                      event.endMillis(),
+                      normal.dashboard.p99()));
+          case FINISHED_SHARE ->
+              recoveries.put(
+                  kind.toString(),
+                  Recovery.computeFinishedShare(all, event, schedule.scansPerSecond()));
+        }
       }
     }
     all.stream()
@@ -131,6 +149,7 @@ record HistoryReport(
             measured.stream().filter(timing -> timing.failure().isEmpty()).toList()),
         phases,
         slowdowns,
+        recoveries,
         startState.sizeBytes(),
         startState.liveFileCount(),
         first.maxCacheBytes(),

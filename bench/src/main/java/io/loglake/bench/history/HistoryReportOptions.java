@@ -132,13 +132,23 @@ final class HistoryReportOptions {
         Target.ofRatio(
             report.slowdowns().getOrDefault(HistoryReport.MERGES, Double.NaN), 1.5, 1.2));
     for (EventKind kind : EventKind.values()) {
-      table.addRow(
-          "p99 over normal: " + kind,
-          true,
-          Target.ofRatio(
-              report.slowdowns().getOrDefault(kind.toString(), Double.NaN),
-              kind.floorRatio,
-              kind.goalRatio));
+      double slowdown = report.slowdowns().getOrDefault(kind.toString(), Double.NaN);
+      double recovery = report.recoveries().getOrDefault(kind.toString(), Double.NaN);
+      switch (kind.measure) {
+        case SLOWDOWN ->
+            table.addRow(
+                "p99 over normal: " + kind, true, Target.ofRatio(slowdown, kind.floor, kind.goal));
+        case RECOVERY_SECONDS ->
+            table.addRow(
+                "Dashboard p99 is normal again: " + kind,
+                true,
+                Target.ofSeconds(recovery, kind.floor, kind.goal));
+        case FINISHED_SHARE ->
+            table.addRow(
+                "Finished scans a second over --scans: " + kind,
+                true,
+                Target.ofShare(recovery, kind.floor, kind.goal));
+      }
     }
     table.addRow(
         "Uncached bytes from another node",

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
+import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** The open-loop scans of the history benchmark, from the users of one part. */
@@ -26,8 +27,10 @@ record HistoryTraffic(Dataset dataset, HistoryLoad flags, List<String> credentia
   private static final double AD_HOC_SHARE = 0.095;
   private static final double LONG_SHARE = 0.005;
   private static final long BURST_PERIOD_MILLIS = 60_000;
-  private static final long BURST_MILLIS = 10_000;
+  static final long BURST_MILLIS = 10_000;
   private static final double BURST_FACTOR = 3;
+  private static final double EVENT_BURST_FACTOR = 10;
+  private static final double OVERLOAD_FACTOR = 2;
 
   /** Returns the rate of dashboards over their mean rate. Each minute ends with a burst. */
   static double getDashboardRateFactor(long elapsedMillis) {
@@ -52,24 +55,47 @@ record HistoryTraffic(Dataset dataset, HistoryLoad flags, List<String> credentia
                         (firstUser + index) * poolSize, poolSize, credentials.get(index)))
             .toList();
     double rate = flags.getScansPerSecond(dataset) * credentials.size() / flags.userCount;
+    LongToDoubleFunction getRate =
+        elapsedMillis ->
+            isInEvent(EventKind.OVERLOAD, flags.eventDuration.toMillis(), options, elapsedMillis)
+                ? OVERLOAD_FACTOR * rate
+                : rate;
     Dashboards dashboards = new Dashboards(dataset);
     AnalystQueries analysts = new AnalystQueries(dataset, options.variedSets);
     load.addOpenLoop(
         pools,
-        elapsedMillis -> DASHBOARD_SHARE * rate * getDashboardRateFactor(elapsedMillis),
+        elapsedMillis ->
+            DASHBOARD_SHARE
+                * getRate.applyAsDouble(elapsedMillis)
+                * (isInEvent(EventKind.BURST, BURST_MILLIS, options, elapsedMillis)
+                    ? EVENT_BURST_FACTOR
+                    : getDashboardRateFactor(elapsedMillis)),
         (generator, schedule, _) ->
             dashboards.drawQuery(
                 generator.getRandom(),
                 (schedule.startMillis() - schedule.startArrivalMillis()) / 1000));
     load.addOpenLoop(
         pools,
-        _ -> AD_HOC_SHARE * rate,
+        elapsedMillis -> AD_HOC_SHARE * getRate.applyAsDouble(elapsedMillis),
         (generator, _, nowMillis) -> analysts.drawAdHocQuery(generator, nowMillis));
     load.addOpenLoop(
         pools,
-        _ -> LONG_SHARE * rate,
+        elapsedMillis -> LONG_SHARE * getRate.applyAsDouble(elapsedMillis),
         (generator, _, nowMillis) -> analysts.drawLongQuery(generator, nowMillis));
     return credentials.size();
+  }
+
+  /** Returns whether {@code elapsedMillis} is in the first {@code lengthMillis} of an event. */
+  private boolean isInEvent(
+      EventKind kind, long lengthMillis, LoadOptions options, long elapsedMillis) {
+    int index = flags.getEvents().indexOf(kind);
+    long startMillis =
+        options
+            .warmup
+            .plus(options.duration)
+            .plus(flags.eventDuration.multipliedBy(index))
+            .toMillis();
+    return index >= 0 && elapsedMillis >= startMillis && elapsedMillis < startMillis + lengthMillis;
   }
 
   @Override

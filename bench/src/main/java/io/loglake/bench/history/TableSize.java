@@ -7,8 +7,8 @@ import java.util.List;
 
 /** The sizes for which the benchmark has a floor of scans a second. The goal is twice that. */
 enum TableSize {
-  SMALL(0.03, 100),
-  MEDIUM(0.1, 40),
+  SMALL(0.03, 300),
+  MEDIUM(0.1, 100),
   LARGE(1, 20);
 
   final double scale;

@@ -18,7 +18,7 @@ public final class LoadOptions {
       names = "--warmup",
       paramLabel = "T",
       description = "Time under load before the measurement. Default: 2m.")
-  Duration warmup = Duration.ofMinutes(2);
+  public Duration warmup = Duration.ofMinutes(2);
 
   @Option(
       names = "--grace",

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class HistoryReportTest {
@@ -30,7 +31,7 @@ class HistoryReportTest {
           240_000,
           0,
           1,
-          100,
+          300,
           List.of(new Schedule.Event(EventKind.SLOW_NODE.name(), 120_000, 180_000)));
 
   /** Queries take 0.5 s, and 0.9 s during the event. The long scan of one second never finishes. */
@@ -86,7 +87,7 @@ class HistoryReportTest {
   void judgesTheNormalPhaseAndEachEvent() {
     assertThat(formatReport(10))
         .contains(
-            "else 0 | 100 | 100 | 200 | floor |",
+            "else 0 | 300 | 300 | 600 | floor |",
             "| Dashboard p99 | 500 ms | 2.00 s | 1.00 s | goal |",
             "slow-node | 1.80x | 2.00x | 1.50x | floor |",
             "zone-down | not in this run |",
@@ -95,10 +96,34 @@ class HistoryReportTest {
   }
 
   @Test
+  void measuresTheRecoveryAndTheScansThatFinishDuringAnEvent() {
+    List<QueryTiming> queries =
+        LongStream.range(0, 60)
+            .mapToObj(
+                second ->
+                    new QueryTiming(
+                        QueryClass.DASHBOARD,
+                        second * 1000,
+                        second < 12 ? 50_000_000 : 100_000,
+                        0,
+                        "node",
+                        second == 17 ? "53000" : "",
+                        0,
+                        ""))
+            .toList();
+
+    assertThat(Recovery.computeRecoverySeconds(queries, 0, 60_000, 0.1)).isEqualTo(20);
+    assertThat(Recovery.computeRecoverySeconds(queries, 0, 20_000, 0.1)).isInfinite();
+    assertThat(Recovery.computeRecoverySeconds(queries, 20_000, 60_000, 0.1)).isZero();
+    assertThat(Recovery.computeFinishedShare(queries, new Schedule.Event("", 0, 20_000), 1))
+        .isEqualTo(0.35);
+  }
+
+  @Test
   void countsAnUnfinishedScanAsInfinite() {
     assertThat(formatReport(70))
         .contains(
-            "else 0 | 0 | 100 | 200 | neither |",
+            "else 0 | 0 | 300 | 600 | neither |",
             "| Long p99 | infinite | 60.00 s | 30.00 s | neither |",
             "unfinished queries | 1 | 0 | 0 | neither |");
   }
