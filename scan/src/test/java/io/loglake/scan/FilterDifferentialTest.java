@@ -3,8 +3,10 @@ package io.loglake.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableChange;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.ColumnVector;
@@ -171,6 +173,41 @@ class FilterDifferentialTest {
       }
 
       assertThat(indexedCount).isGreaterThan(20);
+    }
+  }
+
+  @Test
+  void buildsATokenIndexOnlyInALargeSegmentThatSearchesRecurIn() {
+    RandomWorkload workload = new RandomWorkload(4);
+    Plans plans = new Plans(workload.schema);
+    Batch rows =
+        replaceColumn(
+            workload.createRows(150_000),
+            plans.column("url"),
+            row -> "https://example.org/p/" + row % 500 + "?ref=" + "x".repeat(100) + row);
+    try (TestTable table = new TestTable(workload.schema, directory, Map.of())) {
+      List<Long> indexedCounts = new ArrayList<>();
+      table.commitChange(
+          TableChange.Operation.APPEND, List.of(table.writeFile(2, List.of(rows))), List.of());
+      // Each shard has a segment of its own.
+      for (int round = 0; round < 2; round++) {
+        for (int index = 0; index < 3; index++) {
+          Expression like =
+              plans.compare("url", "like", "%/p/" + (10 + indexedCounts.size()) + "%");
+          PlanNode plan =
+              Plans.aggregate(
+                  plans.scan(List.of(like)), List.of(), List.of(Plans.Measure.of("count")));
+          SimpleQueryContext context = new SimpleQueryContext();
+          Shard shard = Shard.of(new BucketRange(0, Buckets.BUCKET_COUNT - round));
+          assertThat(table.execute(plan, table.getSnapshot(), List.of(shard), context))
+              .isEqualTo(
+                  TestTable.executeGeneric(
+                      plan, table.readRows(table.getSnapshot().files(), shard)));
+          indexedCounts.add(context.getCount(Counter.PATH_TOKEN_INDEX));
+        }
+      }
+
+      assertThat(indexedCounts).containsExactly(0L, 0L, 1L, 0L, 0L, 1L);
     }
   }
 

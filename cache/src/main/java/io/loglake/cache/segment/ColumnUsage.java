@@ -18,6 +18,9 @@ public final class ColumnUsage {
   /** A column with less than this share of the score of the most used column is rare. */
   private static final double MIN_COMMON_SHARE = 0.01;
 
+  /** The columns of costly scans come into use only if very many such scans read them. */
+  private static final double COSTLY_SCAN_WEIGHT = 0.1;
+
   private static final double MIN_KEPT_SCORE = 0.1;
   private static final long SHARED_USE_MILLIS = 120_000;
 
@@ -47,14 +50,16 @@ public final class ColumnUsage {
   }
 
   /** Counts a use unless it follows one by the same {@code query}. */
-  void recordUse(List<Column> columns, Object query, long nowMillis) {
+  void recordUse(List<Column> columns, Object query, boolean isCostly, long nowMillis) {
+    double weight = isCostly ? COSTLY_SCAN_WEIGHT : 1;
     int queryHash = System.identityHashCode(query);
     for (Column column : columns) {
       Usage usage = usageByColumn.get(column);
       if (usage == null || usage.queryHash != queryHash) {
         usageByColumn.put(
             column,
-            new Usage(1 + (usage == null ? 0 : usage.getScore(nowMillis)), nowMillis, queryHash));
+            new Usage(
+                weight + (usage == null ? 0 : usage.getScore(nowMillis)), nowMillis, queryHash));
       }
     }
   }

@@ -139,8 +139,8 @@ public abstract class SegmentTable {
   }
 
   /** Notes that {@code query} scans {@code columns}; columns in repeated use are prefetched. */
-  public void recordUse(List<Column> columns, Object query) {
-    columnUsage.recordUse(columns, query, clock.millis());
+  public void recordUse(List<Column> columns, Object query, boolean isCostly) {
+    columnUsage.recordUse(columns, query, isCostly, clock.millis());
   }
 
   /** Returns the column that caches {@code derivation}, or null if it has failed on some row. */

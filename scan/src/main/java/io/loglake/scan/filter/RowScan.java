@@ -1,7 +1,7 @@
 package io.loglake.scan.filter;
 
 import io.loglake.cache.column.FixedColumn;
-import io.loglake.cache.segment.IndexType;
+import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
 import io.loglake.core.type.DataType;
@@ -214,7 +214,8 @@ final class RowScan {
     Column column = columns.getFirst();
     TokenIndex index = TokenIndex.findIndex(reader, column.fieldId());
     if (index == null
-        && shouldBuildTokenIndex(reader, TokenIndex.Type.ofSignatures(column.fieldId()), rows)) {
+        && shouldBuildTokenIndex(
+            reader, List.of(TokenIndex.Type.ofSignatures(column.fieldId())), rows)) {
       TokenIndexBuilder.tryBuildIndex(
           reader, column, TokenIndexBuilder.predictPositions(reader, column, search, context));
       index = TokenIndex.findIndex(reader, column.fieldId());
@@ -225,20 +226,36 @@ final class RowScan {
     BitSet positions = search.findPositions(index);
     BitSet missing = index.findMissingPositions(positions);
     if (!missing.isEmpty()
-        && missing.stream()
-            .allMatch(
-                position ->
-                    shouldBuildTokenIndex(
-                        reader, new TokenIndex.Type(column.fieldId(), position), rows))) {
+        && shouldBuildTokenIndex(
+            reader,
+            missing.stream()
+                .mapToObj(position -> new TokenIndex.Type(column.fieldId(), position))
+                .toList(),
+            rows)) {
       TokenIndexBuilder.tryBuildIndex(reader, column, missing);
     }
     return positions.stream().allMatch(index::hasDictionary) ? index : null;
   }
 
-  private boolean shouldBuildTokenIndex(SegmentReader reader, IndexType type, long[] rows) {
-    return Bitmaps.countNonzeroWords(rows) > rows.length / WORDS_PER_PAGE
-        && condition.context.isFrequent().test(BlockName.of(TokenIndex.class, columns))
-        && reader.shouldBuildIndex(type);
+  /**
+   * A build costs about four searches without the index. So in a large segment only a search that
+   * recurs there starts one, and the next searches neither repeat it nor rebuild an evicted index.
+   */
+  private boolean shouldBuildTokenIndex(
+      SegmentReader reader, List<TokenIndex.Type> types, long[] rows) {
+    boolean isLarge = reader.getRuns().getRowCount() >= SegmentLoader.SMALL_SEGMENT_ROWS;
+    BlockName name =
+        isLarge
+            ? BlockName.of(types, System.identityHashCode(reader.getOrigin()))
+            : BlockName.of(TokenIndex.class, columns);
+    boolean shouldBuild =
+        Bitmaps.countNonzeroWords(rows) > rows.length / WORDS_PER_PAGE
+            && condition.context.isFrequent().test(name)
+            && types.stream().allMatch(reader::shouldBuildIndex);
+    if (shouldBuild && isLarge) {
+      condition.context.suspendIndexing().accept(name);
+    }
+    return shouldBuild;
   }
 
   private void evaluateRows(SegmentReader reader, long[] rows) {

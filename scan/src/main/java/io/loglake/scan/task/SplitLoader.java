@@ -47,11 +47,8 @@ public final class SplitLoader {
 
   /** Notes that the task reads {@code columns}; columns in repeated use are prefetched. */
   public void recordColumnUse(List<Column> columns) {
-    if (task.isCostly()) {
-      return;
-    }
     if (searchableConditions.isEmpty()) {
-      task.table.recordUse(columns, task.context.getTaskIdentity());
+      task.table.recordUse(columns, task.context.getTaskIdentity(), task.isCostly());
     } else {
       unrecordedColumns = columns;
     }
@@ -142,7 +139,7 @@ public final class SplitLoader {
             task.getTimes(),
             new ValueSegments.Scan(shard, this::listReadColumns, task));
     if (matches.isEmpty() && !unrecordedColumns.isEmpty()) {
-      task.table.recordUse(unrecordedColumns, task.context.getTaskIdentity());
+      task.table.recordUse(unrecordedColumns, task.context.getTaskIdentity(), task.isCostly());
       unrecordedColumns = List.of();
     }
     return matches;
