@@ -34,6 +34,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -291,6 +292,22 @@ class DistributedQueryTest {
                 cluster.openSession(),
                 "EXPLAIN SELECT region, count(DISTINCT user_id), count(DISTINCT item_id) FROM events GROUP BY 1"))
         .anyMatch(line -> line.contains("per hot bucket stripe"));
+  }
+
+  @Test
+  void explainsTheScanPlanAndTheIndexesThatItUsed() {
+    String sql =
+        "EXPLAIN ANALYZE SELECT region, count(*) FROM events WHERE platform = 'web' GROUP BY 1";
+    // A node builds a covering index at the third use of its shape.
+    List<String> lines =
+        Stream.generate(() -> TestCluster.runStatement(cluster.openSession(), sql))
+            .limit(6)
+            .flatMap(List::stream)
+            .toList();
+
+    assertThat(lines)
+        .anyMatch(line -> line.contains("-- scan plan: aggregate of [platform, region]"))
+        .anyMatch(line -> line.contains("Path: aggregate through a covering index"));
   }
 
   @ParameterizedTest

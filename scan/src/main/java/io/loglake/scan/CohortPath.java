@@ -4,6 +4,7 @@ import io.loglake.cache.dictionary.KeyOrder;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.core.vector.ColumnVector;
@@ -19,8 +20,10 @@ import io.loglake.scan.filter.CohortFilter;
 import io.loglake.scan.task.KernelDriver;
 import io.loglake.scan.task.ReleasingStream;
 import io.loglake.scan.task.ScanPipeline;
+import io.loglake.scan.task.ScanPlan;
 import io.loglake.scan.task.ScanScope;
 import io.loglake.scan.task.ScanTask;
+import io.loglake.scan.task.TableRead;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,15 +40,20 @@ final class CohortPath {
   private CohortPath() {}
 
   /** Returns null unless {@code node} is a chain of single-input operators over such a join. */
-  static @Nullable BatchStream tryOpen(ShardSource source, PlanNode node) {
-    ScanScope scope = source.scope();
+  static ScanPlan.@Nullable Cohort tryPlan(PlanNode node, TableDefinition table) {
     PlanNode bottom = node;
     while (isPartOfChain(bottom)) {
       bottom = bottom.getChildren().getFirst();
     }
-    if (!(bottom instanceof PlanNode.Join join) || tryRemoveCohorts(scope, join) == null) {
-      return null;
-    }
+    return bottom instanceof PlanNode.Join join && tryRemoveCohorts(table, join) != null
+        ? new ScanPlan.Cohort(node, join)
+        : null;
+  }
+
+  /** Returns null if the subquery exceeds the query's memory. */
+  static @Nullable BatchStream tryOpen(ShardSource source, ScanPlan.Cohort plan) {
+    ScanScope scope = source.scope();
+    PlanNode.Join join = plan.join();
     MemoryAccount memory = MemoryAccount.createForKernel(scope.context());
     try {
       ScanScope leftScope = scope;
@@ -76,7 +84,7 @@ final class CohortPath {
       return new ReleasingStream(
           execute(
               new ShardSource(leftScope, source.selector(), source.usesKeyOrder()),
-              replaceJoin(node, replacement)),
+              replaceJoin(plan.node(), replacement)),
           memory::close);
     } catch (LogLakeException failure) {
       memory.close();
@@ -99,7 +107,7 @@ final class CohortPath {
         && pipeline.isColumn(
             pipeline.outputs().get(distinct.groupColumns().getFirst()),
             scope.getSchema().bucketFieldId())) {
-      ScanTask task = scope.createTask(pipeline);
+      ScanTask task = scope.createTask(TableRead.of(pipeline, scope.getSchema()));
       Map<Shard, CohortFilter> filters =
           task.isLookup()
               ? null
@@ -142,23 +150,23 @@ final class CohortPath {
   }
 
   /** Returns a pipeline without its joins, or null if one of them is no cohort. */
-  private static @Nullable PlanNode tryRemoveCohorts(ScanScope scope, PlanNode node) {
+  private static @Nullable PlanNode tryRemoveCohorts(TableDefinition table, PlanNode node) {
     if (!(node instanceof PlanNode.Join || isPartOfChain(node))) {
       return node;
     }
-    PlanNode input = tryRemoveCohorts(scope, node.getChildren().getFirst());
+    PlanNode input = tryRemoveCohorts(table, node.getChildren().getFirst());
     if (input == null) {
       return null;
     }
     if (!(node instanceof PlanNode.Join join)) {
       return node.withChildren(List.of(input));
     }
-    ScanPipeline pipeline = scope.tryMatchPipeline(input);
+    ScanPipeline pipeline = ScanPipeline.tryMatch(input, table);
     if (pipeline == null
         || join.leftKeys().size() != 1
         || !pipeline.isColumn(
-            pipeline.outputs().get(join.leftKeys().getFirst()), scope.getSchema().bucketFieldId())
-        || !readsOnlyThisTable(scope, join.right())) {
+            pipeline.outputs().get(join.leftKeys().getFirst()), table.schema().bucketFieldId())
+        || !readsOnlyThisTable(table, join.right())) {
       return null;
     }
     if (SemiJoins.isMembershipTest(join)) {
@@ -170,11 +178,11 @@ final class CohortPath {
         : null;
   }
 
-  private static boolean readsOnlyThisTable(ScanScope scope, PlanNode node) {
-    return scope.tryMatchPipeline(node) != null
+  private static boolean readsOnlyThisTable(TableDefinition table, PlanNode node) {
+    return ScanPipeline.tryMatch(node, table) != null
         || ((isPartOfChain(node)
                 || node instanceof PlanNode.Join
                 || node instanceof PlanNode.UnionAll)
-            && node.getChildren().stream().allMatch(child -> readsOnlyThisTable(scope, child)));
+            && node.getChildren().stream().allMatch(child -> readsOnlyThisTable(table, child)));
   }
 }

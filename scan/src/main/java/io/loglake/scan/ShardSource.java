@@ -13,10 +13,14 @@ import io.loglake.scan.rows.RowPath;
 import io.loglake.scan.streaming.PathSelector;
 import io.loglake.scan.streaming.StreamingPath;
 import io.loglake.scan.streaming.StreamingPolicy;
+import io.loglake.scan.task.ScanPlan;
 import io.loglake.scan.task.ScanScope;
 import org.jspecify.annotations.Nullable;
 
-/** Offers each node of a plan to the scan paths. */
+/**
+ * Opens the {@link ScanPlan} of each node that the engine offers, on the cache or on streamed
+ * pages.
+ */
 record ShardSource(ScanScope scope, PathSelector selector, boolean usesKeyOrder)
     implements PlanSource {
   ShardSource(ScanScope scope, PathSelector selector) {
@@ -25,57 +29,63 @@ record ShardSource(ScanScope scope, PathSelector selector, boolean usesKeyOrder)
 
   @Override
   public @Nullable BatchStream tryOpen(PlanNode node) {
-    if (usesKeyOrder
-        && new OrderedPath(scope, selector, part -> new ShardSource(part, selector, false))
-                .tryOpen(node)
-            instanceof BatchStream rows) {
-      return rows;
+    return tryOpenPlan(ScanPlanner.createPlan(node, scope.getDefinition()));
+  }
+
+  /** Returns null if the engine must run the operator of the plan's node. */
+  private @Nullable BatchStream tryOpenPlan(ScanPlan plan) {
+    if (plan instanceof ScanPlan.KeyOrder keyOrder) {
+      BatchStream rows =
+          usesKeyOrder
+              ? new OrderedPath(scope, selector, part -> new ShardSource(part, selector, false))
+                  .tryOpen(keyOrder)
+              : null;
+      return rows != null ? rows : tryOpenPlan(keyOrder.otherPlan());
     }
+    PlanNode node = plan.node();
     if (selector.trySelectStreaming(scope, node) instanceof StreamingPath path) {
-      return tryOpenStreamed(path, node);
+      return tryOpenStreamed(path, plan);
     }
     try {
-      return tryOpenCached(node);
+      return tryOpenCached(plan);
     } catch (LogLakeException failure) {
       // The blocks that other queries pin may leave too little memory for those of a kernel.
       if (failure.getErrorCode() == ErrorCode.OVERLOADED
           && selector.tryForceStreaming(scope, node) instanceof StreamingPath path) {
-        return tryOpenStreamed(path, node);
+        return tryOpenStreamed(path, plan);
       }
       throw failure;
     }
   }
 
   /** A funnel runs in bounded memory only directly over its scan, so its cohorts become filters. */
-  private @Nullable BatchStream tryOpenStreamed(StreamingPath path, PlanNode node) {
+  private @Nullable BatchStream tryOpenStreamed(StreamingPath path, ScanPlan plan) {
     BatchStream rows = path.tryOpen();
     if (rows == null) {
-      return FunnelPath.matches(node) ? CohortPath.tryOpen(this, node) : null;
+      return plan instanceof ScanPlan.Cohort cohort && FunnelPath.matches(plan.node())
+          ? CohortPath.tryOpen(this, cohort)
+          : null;
     }
     return new CacheFallbackStream(
         path,
         rows,
         () ->
             Engine.execute(
-                node,
+                plan.node(),
                 new ShardSource(scope, new PathSelector(StreamingPolicy.NEVER), usesKeyOrder),
                 scope.context()));
   }
 
-  private @Nullable BatchStream tryOpenCached(PlanNode node) {
-    BatchStream cohortRows = scope.resources().usesKernels ? CohortPath.tryOpen(this, node) : null;
-    if (cohortRows != null) {
-      return cohortRows;
-    }
-    if (scope.resources().usesKernels && FunnelPath.matches(node)) {
-      return FunnelPath.tryOpen(scope, node);
-    }
-    return switch (node) {
-      case PlanNode.Aggregate _ when !scope.resources().usesKernels -> null;
-
-      case PlanNode.Aggregate aggregate -> AggregatePath.tryOpen(scope, aggregate);
-      case PlanNode.Sort sort -> RowPath.tryOpenTopRows(scope, sort);
-      default -> RowPath.tryOpenRows(scope, node);
+  private @Nullable BatchStream tryOpenCached(ScanPlan plan) {
+    boolean usesKernels = scope.resources().usesKernels;
+    return switch (plan) {
+      case ScanPlan.Rows rows -> RowPath.openRows(scope, rows.read());
+      case ScanPlan.LatestRows latestRows -> RowPath.tryOpen(scope, latestRows);
+      case ScanPlan.Aggregate aggregate ->
+          usesKernels ? AggregatePath.tryOpen(scope, aggregate) : null;
+      case ScanPlan.Funnel funnel -> usesKernels ? FunnelPath.tryOpen(scope, funnel) : null;
+      case ScanPlan.Cohort cohort -> usesKernels ? CohortPath.tryOpen(this, cohort) : null;
+      case ScanPlan.KeyOrder _, ScanPlan.EngineOperator _ -> null;
     };
   }
 }

@@ -16,9 +16,9 @@ import io.loglake.scan.Plans.Measure;
 import io.loglake.scan.aggregate.CoveringKernel;
 import io.loglake.scan.filter.UsageTracker;
 import io.loglake.scan.task.ResultMemory;
-import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanResources;
 import io.loglake.scan.task.ScanScope;
+import io.loglake.scan.task.TableRead;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -260,7 +260,8 @@ class CoveringKernelTest {
                       List.of(),
                       new SimpleQueryContext(),
                       resources)
-                  .createTask(ScanPipeline.tryMatch(plan.input())),
+                  .createTask(
+                      TableRead.tryMatch(plan.input(), table.getSnapshot().getDefinition())),
               plan,
               new ResultMemory(new SimpleQueryContext()));
     }

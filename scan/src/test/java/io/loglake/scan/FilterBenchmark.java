@@ -19,6 +19,7 @@ import io.loglake.scan.task.ScanResources;
 import io.loglake.scan.task.ScanScope;
 import io.loglake.scan.task.ScanTask;
 import io.loglake.scan.task.Split;
+import io.loglake.scan.task.TableRead;
 import io.loglake.workload.profile.ColumnRoles;
 import io.loglake.workload.profile.RowGenerator;
 import io.loglake.workload.profile.TableProfile;
@@ -118,7 +119,7 @@ public final class FilterBenchmark {
   }
 
   private static void selectRows(PlanNode plan, ScanScope scope) {
-    ScanTask task = scope.createTask(scope.tryMatchPipeline(plan));
+    ScanTask task = scope.createTask(TableRead.tryMatch(plan, scope.getDefinition()));
 
     try (Split split = task.getSplitLoader().loadSplit(SHARDS.getFirst(), List.of())) {
       ScanFilter filter = split.getFilter();

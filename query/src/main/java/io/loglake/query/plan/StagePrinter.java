@@ -2,17 +2,20 @@ package io.loglake.query.plan;
 
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.value.ValueText;
+import io.loglake.scan.ScanPlanner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Formats a tree of stages for {@code EXPLAIN}. */
 public final class StagePrinter {
@@ -27,7 +30,13 @@ public final class StagePrinter {
     for (int index = 0; index < printer.stages.size(); index++) {
       Stage stage = printer.stages.get(index);
       printer.lines.add("Stage " + index + " " + formatPlacement(stage.getPlacement()));
-      printer.appendNode(stage, stage.getFragment().plan(), 1);
+      printer.appendNode(
+          stage,
+          stage.getFragment().plan(),
+          1,
+          stage.getPlacement() instanceof StagePlacement.Shards shards
+              ? shards.table().getDefinition()
+              : null);
     }
     return printer.lines;
   }
@@ -60,7 +69,9 @@ public final class StagePrinter {
     };
   }
 
-  private void appendNode(Stage stage, PlanNode node, int depth) {
+  /** Marks the nodes that a scan of {@code table} computes with their inputs, unless it is null. */
+  private void appendNode(Stage stage, PlanNode node, int depth, @Nullable TableDefinition table) {
+    String scanPlan = table == null ? null : ScanPlanner.describePlan(node, table);
     lines.add(
         "  ".repeat(depth)
             + switch (node) {
@@ -85,8 +96,10 @@ public final class StagePrinter {
                   "Window by " + window.partitionColumns() + " " + formatCalls(window.calls());
               case PlanNode.Replicate replicate -> "Replicate by #" + replicate.countColumn();
               case PlanNode.UnionAll _ -> "UnionAll";
-            });
-    node.getChildren().forEach(child -> appendNode(stage, child, depth + 1));
+            }
+            + (scanPlan == null ? "" : "  -- scan plan: " + scanPlan));
+    node.getChildren()
+        .forEach(child -> appendNode(stage, child, depth + 1, scanPlan == null ? table : null));
   }
 
   private String formatInput(StageInput input) {

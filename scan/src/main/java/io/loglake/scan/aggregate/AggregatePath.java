@@ -12,9 +12,10 @@ import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.rows.RowPath;
 import io.loglake.scan.task.KernelDriver;
 import io.loglake.scan.task.ResultMemory;
-import io.loglake.scan.task.ScanPipeline;
+import io.loglake.scan.task.ScanPlan;
 import io.loglake.scan.task.ScanScope;
 import io.loglake.scan.task.ScanTask;
+import io.loglake.scan.task.TableRead;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,20 +23,17 @@ import org.jspecify.annotations.Nullable;
 public final class AggregatePath {
   private AggregatePath() {}
 
-  /** Returns null if the engine must compute {@code aggregate}. */
-  public static @Nullable BatchStream tryOpen(ScanScope scope, PlanNode.Aggregate aggregate) {
-    ScanPipeline pipeline = scope.tryMatchPipeline(aggregate.input());
-    if (pipeline == null) {
-      return null;
-    }
-    ScanTask task = scope.createTask(pipeline);
+  /** Returns null if the engine must compute {@code plan}. */
+  public static @Nullable BatchStream tryOpen(ScanScope scope, ScanPlan.Aggregate plan) {
+    PlanNode.Aggregate aggregate = plan.node();
+    ScanTask task = scope.createTask(plan.read());
     BatchStream rows =
         task.isLookupOnWideColumns() || isLookupWithWideOutputs(task)
             ? null
             : KernelDriver.tryRun(task, Counter.PATH_AGGREGATE, () -> computeRows(task, aggregate));
     return rows == null
             && isSingleDistinctCount(aggregate)
-            && pipeline.outputs().stream().allMatch(Expressions::isDeterministic)
+            && plan.read().pipeline().outputs().stream().allMatch(Expressions::isDeterministic)
         ? openDistinctCount(scope, aggregate)
         : rows;
   }
@@ -58,7 +56,10 @@ public final class AggregatePath {
         new AggregateCall("count", List.of(0), List.of(), false, -1, List.of(), DataType.BIGINT);
     return Engine.execute(
         new PlanNode.Aggregate(distinct, List.of(), List.of(count)),
-        node -> RowPath.tryOpenRows(scope, node),
+        node ->
+            TableRead.tryMatch(node, scope.getDefinition()) instanceof TableRead read
+                ? RowPath.openRows(scope, read)
+                : null,
         scope.context());
   }
 

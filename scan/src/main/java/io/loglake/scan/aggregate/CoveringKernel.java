@@ -228,6 +228,7 @@ public final class CoveringKernel implements Kernel<Batch> {
     }
     task.resources.returnBuffers(scan, scan.getSizeBytes());
     task.context.addCount(Counter.ROWS_SCANNED, rowCount);
+    task.context.addCount(Counter.PATH_COVERING_INDEX, 1);
     return buildBatch(query.groups());
   }
 

@@ -11,9 +11,11 @@ import io.loglake.core.type.TypeKind;
 import io.loglake.engine.expression.Evaluator;
 import io.loglake.engine.expression.ExpressionCompiler;
 import io.loglake.engine.function.BucketSample;
+import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.Expressions;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -42,6 +44,7 @@ public final class Condition {
   private final List<Column> columns;
   private final @Nullable Set<@Nullable Object> values;
   private final BlockName name;
+  private final Set<Counter> recordedPaths = EnumSet.noneOf(Counter.class);
   private @Nullable Evaluator evaluator;
   private @Nullable RowScan rowScan;
   private @Nullable Boolean isFrequent;
@@ -166,7 +169,7 @@ public final class Condition {
     IndexType type = bitmapType;
     Block bitmap = reader.findBlock(type);
     if (bitmap != null) {
-      return new BitmapFilter(bitmap, runs);
+      return recordPath(Counter.PATH_ROW_BITMAP, new BitmapFilter(bitmap, runs));
     }
     if (!(reader.getColumn(columns.getFirst()) instanceof FixedColumn column
         && column.isCoded()
@@ -184,7 +187,7 @@ public final class Condition {
               codes,
               isInWhereClause ? MAX_ROWS_PER_WHERE_MATCH : MAX_ROWS_PER_STEP_MATCH);
       if (filter != null) {
-        return filter;
+        return recordPath(Counter.PATH_RUN_INDEX, filter);
       }
       needsBitmap = values.size() == 1;
     }
@@ -194,7 +197,20 @@ public final class Condition {
       return null;
     }
     IndexBuilds.tryRun(() -> reader.getIndex(type));
-    return reader.findBlock(type) instanceof Block built ? new BitmapFilter(built, runs) : null;
+    return reader.findBlock(type) instanceof Block built
+        ? recordPath(Counter.PATH_ROW_BITMAP, new BitmapFilter(built, runs))
+        : null;
+  }
+
+  /**
+   * Counts {@code path} once for this condition, however many segments take it, and returns {@code
+   * filter}.
+   */
+  private RowFilter recordPath(Counter path, RowFilter filter) {
+    if (recordedPaths.add(path)) {
+      context.query().addCount(path, 1);
+    }
+    return filter;
   }
 
   /** Returns whether the column has few enough values for run indexes and cached bitmaps. */

@@ -1,6 +1,7 @@
 package io.loglake.scan.funnel;
 
 import com.google.common.collect.Iterables;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.QueryContext.Counter;
@@ -9,12 +10,12 @@ import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.task.KernelDriver;
 import io.loglake.scan.task.ResultMemory;
-import io.loglake.scan.task.ScanPipeline;
+import io.loglake.scan.task.ScanPlan;
 import io.loglake.scan.task.ScanScope;
 import io.loglake.scan.task.ScanTask;
+import io.loglake.scan.task.TableRead;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,18 +30,24 @@ public final class FunnelPath {
     return findFunnel(node) != null;
   }
 
-  /** Returns null if the engine must compute {@code node}, which {@link #matches}. */
-  public static @Nullable BatchStream tryOpen(ScanScope scope, PlanNode node) {
-    PlanNode.Aggregate funnel = Objects.requireNonNull(findFunnel(node));
-    ScanPipeline pipeline = scope.tryMatchPipeline(funnel.input());
-    if (pipeline == null) {
-      return null;
-    }
-    ScanTask task = scope.createTask(pipeline);
+  /**
+   * Returns null unless {@code node} {@link #matches}, and its funnel is directly over {@code
+   * table}.
+   */
+  public static ScanPlan.@Nullable Funnel tryPlan(PlanNode node, TableDefinition table) {
+    return findFunnel(node) instanceof PlanNode.Aggregate funnel
+            && TableRead.tryMatch(funnel.input(), table) instanceof TableRead read
+        ? new ScanPlan.Funnel(node, funnel, read)
+        : null;
+  }
+
+  /** Returns null if the engine must compute {@code plan}. */
+  public static @Nullable BatchStream tryOpen(ScanScope scope, ScanPlan.Funnel plan) {
+    ScanTask task = scope.createTask(plan.read());
     return task.isLookupOnWideColumns()
         ? null
         : KernelDriver.tryRun(
-            task, Counter.PATH_FUNNEL, () -> runKernel(scope, task, node, funnel));
+            task, Counter.PATH_FUNNEL, () -> runKernel(scope, task, plan.node(), plan.funnel()));
   }
 
   private static PlanNode.@Nullable Aggregate findFunnel(PlanNode node) {

@@ -5,6 +5,7 @@ import static io.loglake.core.ShortLists.mapList;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.segment.SegmentReader;
+import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.task.ScanTask;
 import java.util.ArrayList;
@@ -42,6 +43,8 @@ final class SpanIndexes {
 
   /** The number of leading steps that are in repeated use. Only those start a build. */
   private int frequentCount;
+
+  private boolean isPathRecorded;
 
   private final List<SpanPrefix> prefixes = new ArrayList<>();
 
@@ -89,6 +92,10 @@ final class SpanIndexes {
             .cacheBlocks(missing);
         blocks = findBlocks(reader);
       }
+    }
+    if (!blocks.isEmpty() && !isPathRecorded) {
+      task.context.addCount(Counter.PATH_SPAN_INDEX, 1);
+      isPathRecorded = true;
     }
     return blocks.isEmpty() ? null : new SpanIndex(blocks, runs.getRunCount(), query.windowMillis);
   }

@@ -10,6 +10,7 @@ import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanScope;
 import io.loglake.scan.task.ScanTask;
+import io.loglake.scan.task.TableRead;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -45,18 +46,14 @@ final class KeyedPlan {
     }
   }
 
-  /**
-   * Returns null unless {@code node} reads only the table of {@code scope}, and each key
-   * separately.
-   */
-  static @Nullable KeyColumns findKeyColumns(ScanScope scope, PlanNode node) {
-    TableDefinition table = scope.snapshot().getDefinition();
+  /** Returns null unless {@code node} reads only {@code table}, and each key separately. */
+  static @Nullable KeyColumns findKeyColumns(TableDefinition table, PlanNode node) {
     return KeyColumns.find(
         node, tableId -> tableId == table.tableId() ? table.schema().bucketFieldId() : null);
   }
 
   private KeyColumns getKeyColumns(PlanNode node) {
-    return Objects.requireNonNull(findKeyColumns(scope, node));
+    return Objects.requireNonNull(findKeyColumns(scope.getDefinition(), node));
   }
 
   private KeyedOperator createOperator(PlanNode node, BitSet outputs) {
@@ -80,7 +77,7 @@ final class KeyedPlan {
   }
 
   private KeyedOperator createScan(ScanPipeline matched, BitSet outputs) {
-    ScanTask task = isStreamed ? null : scope.createTask(matched);
+    ScanTask task = isStreamed ? null : scope.createTask(TableRead.of(matched, scope.getSchema()));
     ScanPipeline pipeline = task == null ? matched : task.pipeline;
     List<Integer> indexes =
         KeyedProject.findInputColumns(pipeline.outputs(), outputs).stream().boxed().toList();

@@ -21,6 +21,7 @@ import io.loglake.scan.task.FileSearches;
 import io.loglake.scan.task.ScanPipeline;
 import io.loglake.scan.task.ScanPredicates;
 import io.loglake.scan.task.ScanScope;
+import io.loglake.scan.task.TableRead;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -126,7 +127,9 @@ public final class ReusePath {
                     maxBytesPerRow,
                     (shard, sets) -> createSource(scope, shard, sets),
                     scope.createStreamingTask(
-                        new ScanPipeline(aggregate.pipeline().scan(), List.of(), List.of())),
+                        TableRead.of(
+                            new ScanPipeline(aggregate.pipeline().scan(), List.of(), List.of()),
+                            scope.getSchema())),
                     scope.context()))
         .map(merge -> tryMerge(scope, merge, shards))
         .orElse(null);

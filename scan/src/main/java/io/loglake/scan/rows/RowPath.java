@@ -1,6 +1,9 @@
 package io.loglake.scan.rows;
 
+import static io.loglake.core.ShortLists.allMatch;
+
 import io.loglake.core.table.Column;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.BatchStream;
@@ -15,8 +18,10 @@ import io.loglake.engine.plan.SortKey;
 import io.loglake.scan.filter.Condition;
 import io.loglake.scan.task.KernelDriver;
 import io.loglake.scan.task.ScanPipeline;
+import io.loglake.scan.task.ScanPlan;
 import io.loglake.scan.task.ScanScope;
 import io.loglake.scan.task.ScanTask;
+import io.loglake.scan.task.TableRead;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -29,15 +34,12 @@ public final class RowPath {
 
   private RowPath() {}
 
-  /** Returns null unless {@code node} is projections and filters over a scan of the table. */
-  public static @Nullable BatchStream tryOpenRows(ScanScope scope, PlanNode node) {
-    ScanPipeline pipeline = scope.tryMatchPipeline(node);
-    return pipeline == null ? null : openRows(scope, pipeline, RowStream.Usage.ALL_ROWS);
+  public static BatchStream openRows(ScanScope scope, TableRead read) {
+    return openRows(scope, read, RowStream.Usage.ALL_ROWS);
   }
 
-  private static BatchStream openRows(
-      ScanScope scope, ScanPipeline matched, RowStream.Usage usage) {
-    ScanTask task = scope.createStreamingTask(matched);
+  private static BatchStream openRows(ScanScope scope, TableRead read, RowStream.Usage usage) {
+    ScanTask task = scope.createStreamingTask(read);
     ScanPipeline pipeline = task.pipeline;
     scope.context().addCount(Counter.PATH_ROWS, 1);
     BitSet used = new BitSet();
@@ -59,25 +61,40 @@ public final class RowPath {
         new PlanNode.Project(input, outputs), new RowStream(task, columns, usage));
   }
 
-  /** Narrows the time range of a small sort by time, so that only its result is materialized. */
-  public static @Nullable BatchStream tryOpenTopRows(ScanScope scope, PlanNode.Sort sort) {
-    ScanPipeline pipeline = scope.tryMatchPipeline(sort.input());
-    if (pipeline == null
-        || sort.limit() <= 0
+  /**
+   * Returns null unless {@code sort} keeps a few rows of {@code table}, by time or in any order.
+   */
+  public static ScanPlan.@Nullable LatestRows tryPlan(PlanNode.Sort sort, TableDefinition table) {
+    if (sort.limit() <= 0
         || sort.limit() > MAX_TOP_ROWS
         || sort.offset() > MAX_TOP_ROWS
-        || !pipeline.conjuncts().stream().allMatch(Expressions::isDeterministic)) {
+        || !(TableRead.tryMatch(sort.input(), table) instanceof TableRead read)
+        || !allMatch(read.pipeline().conjuncts(), Expressions::isDeterministic)) {
       return null;
     }
+    if (sort.keys().isEmpty()) {
+      // Without an order, any rows are a valid result, so the newest are.
+      return new ScanPlan.LatestRows(sort, read, new SortKey(0, true, false));
+    }
+    SortKey order = sort.keys().getFirst();
+    return read.pipeline()
+            .isColumn(read.pipeline().outputs().get(order.column()), table.schema().timeFieldId())
+        ? new ScanPlan.LatestRows(sort, read, order)
+        : null;
+  }
+
+  /**
+   * Narrows the time range, so that only the result is materialized. Returns null if that would
+   * cost more than the engine's sort.
+   */
+  public static @Nullable BatchStream tryOpen(ScanScope scope, ScanPlan.LatestRows plan) {
+    PlanNode.Sort sort = plan.node();
+    SortKey order = plan.order();
+    ScanPipeline pipeline = plan.read().pipeline();
     TableSchema schema = scope.getSchema();
-    // Without an order, any rows are a valid result, so the newest are.
-    SortKey order = sort.keys().isEmpty() ? new SortKey(0, true, false) : sort.keys().getFirst();
-    ScanTask task = scope.createStreamingTask(pipeline);
-    if ((!sort.keys().isEmpty()
-            && !pipeline.isColumn(pipeline.outputs().get(order.column()), schema.timeFieldId()))
-        || task.isLookupOnWideColumns()
-        || (sort.keys().isEmpty()
-            && !task.getConditions().stream().allMatch(Condition::isOnCodes))) {
+    ScanTask task = scope.createStreamingTask(plan.read());
+    if (task.isLookupOnWideColumns()
+        || (sort.keys().isEmpty() && !allMatch(task.getConditions(), Condition::isOnCodes))) {
       return null;
     }
     OptionalLong cutoff =
@@ -106,6 +123,6 @@ public final class RowPath {
     }
     return scope.executeOver(
         sort.withChildren(List.of(new PlanNode.Input(0, sort.getOutputTypes()))),
-        openRows(scope, pipeline, RowStream.Usage.FEW_ROWS));
+        openRows(scope, TableRead.of(pipeline, schema), RowStream.Usage.FEW_ROWS));
   }
 }

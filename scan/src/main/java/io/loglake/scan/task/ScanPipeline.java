@@ -5,6 +5,7 @@ import static io.loglake.core.ShortLists.anyMatch;
 
 import com.google.common.collect.Streams;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.expression.ExpressionCompiler;
@@ -41,6 +42,14 @@ public record ScanPipeline(
     }
     List<Expression> outputs = input.tryInlineOutputs(((PlanNode.Project) node).expressions());
     return outputs == null ? null : new ScanPipeline(input.scan, input.conjuncts, outputs);
+  }
+
+  /** As the other overload, for a scan of {@code table} only. */
+  public static @Nullable ScanPipeline tryMatch(PlanNode node, TableDefinition table) {
+    return tryMatch(node) instanceof ScanPipeline pipeline
+            && pipeline.scan.tableId() == table.tableId()
+        ? pipeline
+        : null;
   }
 
   public ScanPipeline addConjunct(Expression predicate) {

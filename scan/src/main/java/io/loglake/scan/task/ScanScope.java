@@ -3,6 +3,7 @@ package io.loglake.scan.task;
 import io.loglake.cache.segment.DictionaryLease;
 import io.loglake.cache.shard.TableCache;
 import io.loglake.core.table.Shard;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.vector.BatchStream;
@@ -46,33 +47,34 @@ public record ScanScope(
     return snapshot.getDefinition().schema();
   }
 
+  public TableDefinition getDefinition() {
+    return snapshot.getDefinition();
+  }
+
   /** Returns null unless {@code node} is projections and filters over a scan of this table. */
   public @Nullable ScanPipeline tryMatchPipeline(PlanNode node) {
-    ScanPipeline pipeline = ScanPipeline.tryMatch(node);
-    return pipeline != null && pipeline.scan().tableId() == snapshot.getDefinition().tableId()
-        ? pipeline
-        : null;
+    return ScanPipeline.tryMatch(node, getDefinition());
   }
 
   /** Returns a task for {@link KernelDriver#tryRun}. Its pipeline may read derived columns. */
-  public ScanTask createTask(ScanPipeline pipeline) {
-    return createTask(pipeline, true);
+  public ScanTask createTask(TableRead read) {
+    return createTask(read, true);
   }
 
   /** Returns a task whose derived columns cannot fail, for a scan that streams its output. */
-  public ScanTask createStreamingTask(ScanPipeline pipeline) {
-    return createTask(pipeline, false);
+  public ScanTask createStreamingTask(TableRead read) {
+    return createTask(read, false);
   }
 
-  private ScanTask createTask(ScanPipeline pipeline, boolean allowsFailures) {
+  private ScanTask createTask(TableRead read, boolean allowsFailures) {
     // A lookup reads too few rows to amortize a column.
-    boolean isLookup =
-        ScanPredicates.extract(getSchema(), pipeline.scan().columns(), pipeline.getPredicate())
-                .keys()
-            != null;
-    return new ScanTask(
-        this,
-        isLookup ? pipeline : ExpressionCaching.rewritePipeline(this, pipeline, allowsFailures));
+    ScanPipeline pipeline =
+        read.isLookup()
+            ? read.pipeline()
+            : ExpressionCaching.rewritePipeline(this, read.pipeline(), allowsFailures);
+    boolean hasDerivedColumns =
+        pipeline.scan().columns().size() > read.pipeline().scan().columns().size();
+    return new ScanTask(this, hasDerivedColumns ? TableRead.of(pipeline, getSchema()) : read);
   }
 
   /** Runs {@code plan} in the engine, with {@code input} as its only leaf. */

@@ -49,8 +49,8 @@ public final class ScanTask implements FilterContext.Provider {
   private final SplitLoader splitLoader;
   private long hitCount;
 
-  ScanTask(ScanScope scope, ScanPipeline pipeline) {
-    this.pipeline = pipeline;
+  ScanTask(ScanScope scope, TableRead read) {
+    pipeline = read.pipeline();
     resources = scope.resources();
     table = scope.table();
     dictionaries = scope.dictionaries();
@@ -59,7 +59,7 @@ public final class ScanTask implements FilterContext.Provider {
     fetchMemory = new FetchMemory(context);
     schema = scope.getSchema();
     cohorts = scope.cohorts();
-    predicates = ScanPredicates.extract(schema, pipeline.scan().columns(), pipeline.getPredicate());
+    predicates = read.predicates();
     shards = scope.shards().stream().filter(shard -> predicates.canMatch(shard.buckets())).toList();
     filterContext =
         new FilterContext(
