@@ -113,8 +113,8 @@ public final class TableCache extends SegmentTable {
 
   /** Returns the segments of {@code shard}; see {@link ShardView#hasReplacedFiles}. */
   public ShardView getView(TableSnapshot snapshot, Shard shard) {
-    if (snapshot instanceof UnpublishedSnapshot unpublished) {
-      return unpublished.view();
+    if (snapshot instanceof ViewSnapshot partial) {
+      return partial.view();
     }
     ShardCache shardCache = getShard(shard);
     shardCache.setLastQueryMillis(clock.millis());
@@ -259,7 +259,7 @@ public final class TableCache extends SegmentTable {
 
   @Override
   public void observeSnapshot(TableSnapshot snapshot) {
-    if (!(snapshot instanceof UnpublishedSnapshot)) {
+    if (!(snapshot instanceof ViewSnapshot)) {
       super.observeSnapshot(snapshot);
     }
   }

@@ -65,7 +65,7 @@ public interface QueryContext {
    * Waits for one of the node's permits, which bound the aggregate states of streamed scans and the
    * loads of rare columns, and returns the action that releases it.
    */
-  default Runnable acquireSlicePermit() {
+  default Runnable acquireSplitPermit() {
     return () -> {};
   }
 

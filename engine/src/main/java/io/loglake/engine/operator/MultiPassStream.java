@@ -269,8 +269,8 @@ final class MultiPassStream implements BatchStream {
     }
 
     @Override
-    public Runnable acquireSlicePermit() {
-      return context.acquireSlicePermit();
+    public Runnable acquireSplitPermit() {
+      return context.acquireSplitPermit();
     }
 
     @Override

@@ -132,7 +132,7 @@ final class CpuScheduler {
     regularLoadCount += count;
   }
 
-  /** Blocks until the caller, which has a core, has a slice permit and a core. */
+  /** Blocks until the caller, which has a core, has a split permit and a core. */
   void acquirePermit(Priority priority) {
     synchronized (this) {
       if (hasFreePermit(priority) && !shouldPreempt(priority)) {
@@ -244,7 +244,7 @@ final class CpuScheduler {
   }
 
   /**
-   * The permit beyond the cores lets one slice fetch its pages while the others compute. A regular
+   * The permit beyond the cores lets one split fetch its pages while the others compute. A regular
    * driver does not wait for limited holders, which get little time.
    */
   private boolean hasFreePermit(Priority priority) {

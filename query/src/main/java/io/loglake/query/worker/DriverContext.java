@@ -163,7 +163,7 @@ final class DriverContext implements QueryContext, CpuAccount {
   }
 
   @Override
-  public Runnable acquireSlicePermit() {
+  public Runnable acquireSplitPermit() {
     // A nested wait could deadlock.
     if (hasPermit || !thread.equals(Thread.currentThread())) {
       return () -> {};

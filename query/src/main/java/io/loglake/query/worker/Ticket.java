@@ -13,7 +13,7 @@ record Ticket(Priority priority, long sequence, Kind kind, Runnable action) {
     NEW,
     /** Nothing. */
     SUSPENDED,
-    /** A slice permit. */
+    /** A split permit. */
     PERMIT
   }
 }

@@ -137,7 +137,7 @@ final class FinalAggregate {
     boolean[] isMarked = memory.grow(new boolean[0], groups.count());
     int[] ids = groups.ids();
     for (int row = 0; row < nulls.length; row++) {
-      boolean isCounted = rows.keyIds()[row] != KeySlice.NULL_KEY_ID;
+      boolean isCounted = rows.keyIds()[row] != KeyedSplit.NULL_KEY_ID;
       if (nullKeys != null) {
         isCounted &= !nullKeys[row];
       }

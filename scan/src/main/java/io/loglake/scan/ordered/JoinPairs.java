@@ -130,7 +130,7 @@ final class JoinPairs {
     testedCount = count;
     if (count > (long) left.getRowCount() + right.getRowCount() + MAX_ADDED_ROW_COUNT) {
       throw new KernelDeclinedException(
-          Counter.DECLINED_MEMORY, "a join multiplies the rows of a slice: pairCount=" + count);
+          Counter.DECLINED_MEMORY, "a join multiplies the rows of a split: pairCount=" + count);
     }
   }
 

@@ -1,6 +1,6 @@
 package io.loglake.scan.ordered;
 
-/** Ids of non-NULL keys of a {@link KeySlice}. */
+/** Ids of non-NULL keys of a {@link KeyedSplit}. */
 final class KeySet {
   /** 1 for each member. The last element is 0, and stands for all larger ids. */
   private final byte[] flags;
@@ -11,7 +11,7 @@ final class KeySet {
     for (int row = 0, rowCount = rows.getRowCount(); row < rowCount; row++) {
       flags[keyIds[row]] = 1;
     }
-    flags[KeySlice.NULL_KEY_ID] = 0;
+    flags[KeyedSplit.NULL_KEY_ID] = 0;
   }
 
   /** Returns 1 for a member and 0 for any other {@code keyId}, even a negative one. */

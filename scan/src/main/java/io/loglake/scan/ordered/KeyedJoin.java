@@ -50,32 +50,32 @@ final class KeyedJoin extends KeyedOperator {
   }
 
   @Override
-  long estimateRowCount(KeySlice slice) {
-    long leftCount = leftSide.input.estimateRowCount(slice);
-    long rightCount = rightSide.input.estimateRowCount(slice);
+  long estimateRowCount(KeyedSplit split) {
+    long leftCount = leftSide.input.estimateRowCount(split);
+    long rightCount = rightSide.input.estimateRowCount(split);
     return keepsLeftRows
         ? leftCount
         : keepsRightRows ? rightCount : Math.min(leftCount, rightCount);
   }
 
-  private boolean readsLeftFirst(KeySlice slice) {
+  private boolean readsLeftFirst(KeyedSplit split) {
     return keepsLeftRows
         || (!keepsRightRows
-            && leftSide.input.estimateRowCount(slice) < rightSide.input.estimateRowCount(slice));
+            && leftSide.input.estimateRowCount(split) < rightSide.input.estimateRowCount(split));
   }
 
   @Override
-  KeyedRows computeRows(KeySlice slice, @Nullable KeySet requiredKeys, MemoryAccount memory) {
-    boolean isLeftFirst = readsLeftFirst(slice);
+  KeyedRows computeRows(KeyedSplit split, @Nullable KeySet requiredKeys, MemoryAccount memory) {
+    boolean isLeftFirst = readsLeftFirst(split);
     KeyedRows first =
-        (isLeftFirst ? leftSide : rightSide).input.readRows(slice, requiredKeys, memory);
+        (isLeftFirst ? leftSide : rightSide).input.readRows(split, requiredKeys, memory);
     if (first.getRowCount() == 0 && type != JoinType.FULL) {
       return KeyedRows.EMPTY;
     }
     KeyedRows second =
         (isLeftFirst ? rightSide : leftSide)
             .input.readRows(
-                slice, type == JoinType.FULL ? requiredKeys : new KeySet(first), memory);
+                split, type == JoinType.FULL ? requiredKeys : new KeySet(first), memory);
     KeyedRows left = isLeftFirst ? first : second;
     KeyedRows right = isLeftFirst ? second : first;
     return outputsPairs
@@ -193,7 +193,7 @@ final class KeyedJoin extends KeyedOperator {
             Batches.selectColumns(rows.batch(), otherKeys).columns(), result.length);
     for (int row = 0; row < result.length; row++) {
       result[row] =
-          rows.keyIds()[row] == KeySlice.NULL_KEY_ID || (nulls != null && nulls[row])
+          rows.keyIds()[row] == KeyedSplit.NULL_KEY_ID || (nulls != null && nulls[row])
               ? -1
               : groups[row];
     }

@@ -3,18 +3,18 @@ package io.loglake.scan.ordered;
 import io.loglake.engine.memory.MemoryAccount;
 import org.jspecify.annotations.Nullable;
 
-/** Computes a plan node for one slice at a time. It keeps no rows between slices. */
+/** Computes a plan node for one split at a time. It keeps no rows between splits. */
 abstract class KeyedOperator {
   /** The most rows that an expression sees at once, which bounds its temporary values. */
   static final int MAX_CHUNK_ROWS = 1 << 15;
 
   /**
-   * Returns the node's rows in {@code slice}, and leaves only their size reserved in {@code
+   * Returns the node's rows in {@code split}, and leaves only their size reserved in {@code
    * memory}. Rows whose key is not in {@code requiredKeys} may be omitted.
    */
-  final KeyedRows readRows(KeySlice slice, @Nullable KeySet requiredKeys, MemoryAccount memory) {
+  final KeyedRows readRows(KeyedSplit split, @Nullable KeySet requiredKeys, MemoryAccount memory) {
     long initialBytes = memory.getUsedBytes();
-    KeyedRows rows = computeRows(slice, requiredKeys, memory);
+    KeyedRows rows = computeRows(split, requiredKeys, memory);
     long retainedBytes = initialBytes + rows.getSizeBytes();
     memory.updateUsage(retainedBytes);
     memory.release(memory.getUsedBytes() - retainedBytes);
@@ -24,10 +24,10 @@ abstract class KeyedOperator {
 
   /** A result without rows may have no columns. */
   abstract KeyedRows computeRows(
-      KeySlice slice, @Nullable KeySet requiredKeys, MemoryAccount memory);
+      KeyedSplit split, @Nullable KeySet requiredKeys, MemoryAccount memory);
 
   /** Estimates the number of scanned rows whose keys can be in the result. */
-  abstract long estimateRowCount(KeySlice slice);
+  abstract long estimateRowCount(KeyedSplit split);
 
   /** An operator with one input, and without output for an empty input. */
   abstract static class Unary extends KeyedOperator {
@@ -41,18 +41,18 @@ abstract class KeyedOperator {
 
     @Override
     final KeyedRows computeRows(
-        KeySlice slice, @Nullable KeySet requiredKeys, MemoryAccount memory) {
-      KeyedRows rows = input.readRows(slice, requiredKeys, memory);
+        KeyedSplit split, @Nullable KeySet requiredKeys, MemoryAccount memory) {
+      KeyedRows rows = input.readRows(split, requiredKeys, memory);
       return rows.getRowCount() == 0 ? KeyedRows.EMPTY : transformRows(rows, memory);
     }
 
     @Override
-    final long estimateRowCount(KeySlice slice) {
-      return input.estimateRowCount(slice);
+    final long estimateRowCount(KeyedSplit split) {
+      return input.estimateRowCount(split);
     }
   }
 
-  /** Reads the scan {@code scanIndex} of a slice. */
+  /** Reads the scan {@code scanIndex} of a split. */
   static final class Scan extends KeyedOperator {
     private final int scanIndex;
 
@@ -61,13 +61,13 @@ abstract class KeyedOperator {
     }
 
     @Override
-    KeyedRows computeRows(KeySlice slice, @Nullable KeySet requiredKeys, MemoryAccount memory) {
-      return slice.readRows(scanIndex, requiredKeys, memory);
+    KeyedRows computeRows(KeyedSplit split, @Nullable KeySet requiredKeys, MemoryAccount memory) {
+      return split.readRows(scanIndex, requiredKeys, memory);
     }
 
     @Override
-    long estimateRowCount(KeySlice slice) {
-      return slice.estimateRowCount(scanIndex);
+    long estimateRowCount(KeyedSplit split) {
+      return split.estimateRowCount(scanIndex);
     }
   }
 }

@@ -9,7 +9,7 @@ import io.loglake.engine.memory.VectorConcatenation;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Merges the rows that a slice has in each segment or file. */
+/** Merges the rows that a split has in each segment or file. */
 final class KeyedRowsBuilder {
   private final List<Column> columns;
   private final MemoryAccount memory;

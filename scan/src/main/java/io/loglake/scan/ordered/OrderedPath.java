@@ -117,7 +117,7 @@ public final class OrderedPath {
             .<Supplier<BatchStream>>map(
                 shard ->
                     () ->
-                        new SliceStream(
+                        new SplitStream(
                             scope, shard, plan, buckets -> openFallback(fallback, shard, buckets)))
             .toList());
   }

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of one cached segment that a scan selects, and their range in the current slice. */
+/** The rows of one cached segment that a scan selects, and their range in the current split. */
 final class SegmentRows {
   final List<ColumnReader> columns;
 
@@ -38,7 +38,7 @@ final class SegmentRows {
     parts = new BucketParts(reader);
   }
 
-  /** Returns the number of selected rows from the end of the slice to {@code endPart}. */
+  /** Returns the number of selected rows from the end of the split to {@code endPart}. */
   int countNextRows(int endPart) {
     int row = runs.getStart(parts.findFirstRun(endPart));
     return Bitmaps.countBits(bitmap, endRow >>> 6, row >>> 6)
@@ -46,13 +46,13 @@ final class SegmentRows {
         - Bitmaps.countBitsBelow(bitmap[endRow >>> 6], endRow);
   }
 
-  void advanceSlice(int endPart) {
+  void advanceSplit(int endPart) {
     firstRow = endRow;
     endRow = runs.getStart(parts.findFirstRun(endPart));
   }
 
   /**
-   * Sets {@code target} to the next selected rows of the slice, without the runs that {@code
+   * Sets {@code target} to the next selected rows of the split, without the runs that {@code
    * runFilter} maps to 0 instead of 1. Returns false if none is left.
    */
   boolean listNextRows(@Nullable IntUnaryOperator runFilter, RangeBatch target) {

@@ -4,7 +4,7 @@ import com.google.common.collect.Sets;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.shard.FileSet;
 import io.loglake.cache.shard.ShardView;
-import io.loglake.cache.shard.UnpublishedSnapshot;
+import io.loglake.cache.shard.ViewSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
@@ -165,8 +165,7 @@ public final class ReusePath {
 
   private PlanSource createSource(ScanScope scope, Shard shard, List<FileSet> sets) {
     ShardView view = new ShardView(scope.table().getShard(shard), sets, false);
-    return sourceFactory.apply(
-        new UnpublishedSnapshot(scope.snapshot().getDefinition(), view), shard);
+    return sourceFactory.apply(new ViewSnapshot(scope.snapshot().getDefinition(), view), shard);
   }
 
   /**

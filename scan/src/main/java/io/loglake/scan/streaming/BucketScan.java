@@ -20,11 +20,11 @@ import java.util.stream.Stream;
  * time.
  */
 public final class BucketScan {
-  /** The working memory for each row of a slice that is held whole. */
+  /** The working memory for each row of a split that is held whole. */
   private static final int BYTES_PER_ROW = 200;
 
-  /** Smaller slices fit the CPU cache better, but each decodes one page of every file again. */
-  private static final long SLICE_ROWS_PER_FILE = 12L * DataFileWriter.COMPACTED_PAGE_ROWS;
+  /** Smaller splits fit the CPU cache better, but each decodes one page of every file again. */
+  private static final long SPLIT_ROWS_PER_FILE = 12L * DataFileWriter.COMPACTED_PAGE_ROWS;
 
   private final PageScan scan;
   private final Shard shard;
@@ -50,7 +50,7 @@ public final class BucketScan {
             new ScanPipeline(pipeline.scan(), pipeline.conjuncts(), outputs));
     files =
         StreamingPath.startScan(scan)
-            .flatMap(slice -> slice.listFiles(scope.snapshot()).stream())
+            .flatMap(split -> split.listFiles(scope.snapshot()).stream())
             .distinct()
             .toList();
   }
@@ -59,17 +59,17 @@ public final class BucketScan {
    * Returns a prefix of {@code buckets} that is one bucket, or whose rows fit the operator's
    * memory.
    */
-  public BucketRange findFirstSlice(BucketRange buckets) {
+  public BucketRange findFirstSplit(BucketRange buckets) {
     double maxRowCount =
         (double)
             Math.min(
-                files.size() * SLICE_ROWS_PER_FILE,
+                files.size() * SPLIT_ROWS_PER_FILE,
                 Math.min(
                     scan.scope.table().getSegmentRows(),
                     scan.scope.context().getOperatorMemoryShare() / BYTES_PER_ROW));
     BucketRange prefix = buckets;
     while (prefix.getBucketCount() > 1
-        && createSlice(prefix).estimateBucketRows(files) > maxRowCount) {
+        && createSplit(prefix).estimateBucketRows(files) > maxRowCount) {
       prefix = new BucketRange(prefix.start(), prefix.start() + prefix.getBucketCount() / 2);
     }
     return prefix;
@@ -77,19 +77,19 @@ public final class BucketScan {
 
   public BatchStream openRows(BucketRange buckets) {
     return new LazyStream(
-        scan.listSlices().stream()
-            .map(slice -> slice.shard().buckets())
+        scan.listSplits().stream()
+            .map(split -> split.shard().buckets())
             .filter(buckets::overlaps)
             .map(
                 sampled ->
                     new BucketRange(
                         Math.max(sampled.start(), buckets.start()),
                         Math.min(sampled.end(), buckets.end())))
-            .<Supplier<BatchStream>>map(range -> () -> scan.openRows(createSlice(range)))
+            .<Supplier<BatchStream>>map(range -> () -> scan.openRows(createSplit(range)))
             .toList());
   }
 
-  private ShardSlice createSlice(BucketRange buckets) {
-    return new ShardSlice(new Shard(buckets, shard.stripeIndex(), shard.stripeCount()), scan.times);
+  private PageSplit createSplit(BucketRange buckets) {
+    return new PageSplit(new Shard(buckets, shard.stripeIndex(), shard.stripeCount()), scan.times);
   }
 }

@@ -69,13 +69,13 @@ final class DecodedPage {
     return selectedCount == 0;
   }
 
-  void retainTimes(ShardSlice slice) {
+  void retainTimes(PageSplit split) {
     LongVector times = (LongVector) viewColumn(PageScan.TIME_INDEX);
     int count = 0;
     for (int index = 0; index < times.size(); index++) {
       positions[count] = positions[index];
       count +=
-          slice.containsTime(times.isNull(index) ? Long.MIN_VALUE : times.values()[index]) ? 1 : 0;
+          split.containsTime(times.isNull(index) ? Long.MIN_VALUE : times.values()[index]) ? 1 : 0;
     }
     selectedCount = count;
   }

@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches the compressed pages of a slice, file by file, with bounded read-ahead. */
+/** Fetches the compressed pages of a split, file by file, with bounded read-ahead. */
 final class PageFetcher implements AutoCloseable {
   private static final int READ_AHEAD_COUNT = 4;
 
@@ -35,7 +35,7 @@ final class PageFetcher implements AutoCloseable {
   private static final long MAX_READ_AHEAD_DICTIONARY_BYTES = 2 << 20;
 
   private final PageScan scan;
-  private final ShardSlice slice;
+  private final PageSplit split;
   private final List<Column> storedColumns;
   private final List<TextCondition> textConditions;
   private final QueryContext context;
@@ -50,20 +50,20 @@ final class PageFetcher implements AutoCloseable {
 
   private record Request(DataFileReader reader, List<RowRange> rows, long dictionaryBytes) {}
 
-  PageFetcher(PageScan scan, ShardSlice slice, List<Column> storedColumns) {
+  PageFetcher(PageScan scan, PageSplit split, List<Column> storedColumns) {
     this.storedColumns = storedColumns;
     this.scan = scan;
-    this.slice = slice;
+    this.split = split;
     textConditions =
         scan.conjuncts.stream()
             .flatMap(conjunct -> TextCondition.extract(conjunct, scan.columns).stream())
             .toList();
     context = scan.scope.context();
     memory = new MemoryAccount(context);
-    files = slice.listFiles(scan.scope.snapshot()).iterator();
+    files = split.listFiles(scan.scope.snapshot()).iterator();
   }
 
-  /** Returns the rows of the slice's buckets in the next page, or null after the last. */
+  /** Returns the rows of the split's buckets in the next page, or null after the last. */
   @Nullable FetchedRows readPage() {
     context.checkCanceled();
     while (pages.isEmpty()) {
@@ -72,7 +72,7 @@ final class PageFetcher implements AutoCloseable {
         return null;
       }
       FetchedRows rows = context.await(responses.remove());
-      needsTimeFilter = !slice.containsTimes(responseFiles.remove().times());
+      needsTimeFilter = !split.containsTimes(responseFiles.remove().times());
       memory.updateUsage(
           rows.getFetchedBytes() * (1 + responses.size()) + rows.getDictionaryBytes());
       context.addCount(Counter.REMOTE_BYTES, rows.getFetchedBytes());
@@ -82,7 +82,7 @@ final class PageFetcher implements AutoCloseable {
     return pages.remove();
   }
 
-  /** Returns whether the last page may have rows whose time is not in the slice. */
+  /** Returns whether the last page may have rows whose time is not in the split. */
   boolean needsTimeFilter() {
     return needsTimeFilter;
   }
@@ -135,7 +135,7 @@ final class PageFetcher implements AutoCloseable {
     List<Column> columns = new ArrayList<>(storedColumns);
     if (!scan.predicateColumns.get(PageScan.TIME_INDEX)
         && !scan.outputColumns.get(PageScan.TIME_INDEX)
-        && slice.containsTimes(file.times())) {
+        && split.containsTimes(file.times())) {
       columns.remove(PageScan.TIME_INDEX);
     }
     return columns;
@@ -147,7 +147,7 @@ final class PageFetcher implements AutoCloseable {
         Math.clamp(MAX_REQUEST_BYTES * file.rowCount() / file.sizeBytes(), 1, Integer.MAX_VALUE);
     CompletableFuture<List<RowRange>> rows =
         reader.findRowsByPageTimes(
-            slice.shard().buckets(), slice::overlapsTimes, FileReaders.INDEX_PRIORITY);
+            split.shard().buckets(), split::overlapsTimes, FileReaders.INDEX_PRIORITY);
     for (TextCondition text : textConditions) {
       rows =
           rows.thenCompose(

@@ -37,7 +37,7 @@ final class PageScan {
   /** The bucket key, the time, and the other columns that the expressions refer to. */
   final List<Column> columns = new ArrayList<>();
 
-  /** The conjuncts that {@link #listSlices} does not express. */
+  /** The conjuncts that {@link #listSplits} does not express. */
   final List<Expression> conjuncts;
 
   final List<Expression> outputs;
@@ -63,15 +63,15 @@ final class PageScan {
     outputs.forEach(output -> outputColumns.or(Expressions.findColumns(output)));
   }
 
-  /** Returns a slice for each shard, or for each of its sampled bucket ranges. */
-  List<ShardSlice> listSlices() {
+  /** Returns a split for each shard, or for each of its sampled bucket ranges. */
+  List<PageSplit> listSplits() {
     return scope.shards().stream()
         .flatMap(
             shard ->
                 predicates.listSampledRanges(shard.buckets()).stream()
                     .map(
                         range ->
-                            new ShardSlice(
+                            new PageSplit(
                                 new Shard(range, shard.stripeIndex(), shard.stripeCount()), times)))
         .toList();
   }
@@ -104,11 +104,11 @@ final class PageScan {
         .allMatch(segment -> segment.getBlocks().contains(BlockKey.Structure.RUNS));
   }
 
-  /** Returns the output of the pipeline for a {@code slice} within one of {@link #listSlices}. */
-  BatchStream openRows(ShardSlice slice) {
+  /** Returns the output of the pipeline for a {@code split} within one of {@link #listSplits}. */
+  BatchStream openRows(PageSplit split) {
     PlanNode input = new PlanNode.Input(0, columns.stream().map(Column::type).toList());
     return scope.executeOver(
-        new PlanNode.Project(input, outputs), new PageStream(this, slice.intersectTimes(times)));
+        new PlanNode.Project(input, outputs), new PageStream(this, split.intersectTimes(times)));
   }
 
   /** Returns the columns that the conjuncts and the outputs refer to. */

@@ -8,23 +8,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a slice that satisfy the conjuncts of a scan, one page at a time. A column is decoded
+ * The rows of a split that satisfy the conjuncts of a scan, one page at a time. A column is decoded
  * only in the pages in which a row has passed the conjuncts before its first use.
  */
 final class PageStream implements BatchStream {
   private final PageScan scan;
-  private final ShardSlice slice;
+  private final PageSplit split;
   private final PageFetcher fetcher;
   private final DecodedPage page;
   private final List<PageFilter> filters;
 
-  PageStream(PageScan scan, ShardSlice slice) {
+  PageStream(PageScan scan, PageSplit split) {
     this.scan = scan;
-    this.slice = slice;
+    this.split = split;
     PageDecoder decoder = new PageDecoder(scan.scope.table().getDerivedColumns(), scan.columns);
     page = new DecodedPage(scan.columns, decoder);
     filters = scan.conjuncts.stream().map(PageFilter::new).toList();
-    fetcher = new PageFetcher(scan, slice, decoder.getStoredColumns());
+    fetcher = new PageFetcher(scan, split, decoder.getStoredColumns());
   }
 
   @Override
@@ -32,7 +32,7 @@ final class PageStream implements BatchStream {
     while (fetcher.readPage() instanceof FetchedRows rows) {
       page.setRows(rows);
       if (fetcher.needsTimeFilter()) {
-        page.retainTimes(slice);
+        page.retainTimes(split);
       }
       filters.forEach(filter -> filter.restrictRows(page));
       if (!page.isEmpty()) {

@@ -180,8 +180,8 @@ public final class PathSelector {
       rowNanos += CostModel.getStreamingNanosPerRow(codecs.getCodec(column).getKind());
     }
     return rowNanos
-        * scan.listSlices().stream()
-            .mapToDouble(slice -> slice.estimateBucketRows(slice.listFiles(scan.scope.snapshot())))
+        * scan.listSplits().stream()
+            .mapToDouble(split -> split.estimateBucketRows(split.listFiles(scan.scope.snapshot())))
             .sum();
   }
 

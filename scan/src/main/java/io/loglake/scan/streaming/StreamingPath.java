@@ -34,8 +34,8 @@ public final class StreamingPath {
   /** The state for each row of a typical funnel. An aggregate that needs more runs in passes. */
   private static final int TYPICAL_STATE_BYTES_PER_ROW = 25;
 
-  /** Smaller slices fit the CPU cache better, but each decodes one page of every file again. */
-  private static final long SLICE_ROWS_PER_FILE = 16L * DataFileWriter.COMPACTED_PAGE_ROWS;
+  /** Smaller splits fit the CPU cache better, but each decodes one page of every file again. */
+  private static final long SPLIT_ROWS_PER_FILE = 16L * DataFileWriter.COMPACTED_PAGE_ROWS;
 
   private final ScanScope scope;
   private final PlanNode node;
@@ -67,7 +67,7 @@ public final class StreamingPath {
   private @Nullable BatchStream tryOpenAggregate(PlanNode.Aggregate aggregate) {
     Set<Integer> keyColumns = scan.findOutputs(PageScan.KEY_INDEX);
     if (!Collections.disjoint(aggregate.groupColumns(), keyColumns)) {
-      return openBucketRanges(slice -> aggregateByKey(aggregate, slice));
+      return openBucketRanges(split -> aggregateByKey(aggregate, split));
     }
     List<AggregateCall> distinctCalls =
         aggregate.calls().stream().filter(AggregateCall::distinct).toList();
@@ -83,59 +83,59 @@ public final class StreamingPath {
         .orElse(null);
   }
 
-  private BatchStream combineBucketRanges(AggregateSplit split) {
-    PlanNode partial = split.getPartial();
+  private BatchStream combineBucketRanges(AggregateSplit steps) {
+    PlanNode partial = steps.getPartial();
     return scope.executeOver(
-        split.createFinish(split.createCombine(new PlanNode.Input(0, partial.getOutputTypes()))),
-        openBucketRanges(slice -> executePlan(partial, slice)));
+        steps.createFinish(steps.createCombine(new PlanNode.Input(0, partial.getOutputTypes()))),
+        openBucketRanges(split -> executePlan(partial, split)));
   }
 
-  /** Counts the scan and its files, and returns its slices. */
-  static Stream<ShardSlice> startScan(PageScan scan) {
+  /** Counts the scan and its files, and returns its splits. */
+  static Stream<PageSplit> startScan(PageScan scan) {
     ScanScope scope = scan.scope;
     scope.context().addCount(Counter.PATH_STREAMED, 1);
-    List<ShardSlice> slices = scan.listSlices();
-    for (ShardSlice slice : slices) {
-      int fileCount = slice.listFiles(scope.snapshot()).size();
+    List<PageSplit> splits = scan.listSplits();
+    for (PageSplit split : splits) {
+      int fileCount = split.listFiles(scope.snapshot()).size();
       scope.context().addCount(Counter.FILES_SCANNED, fileCount);
       scope
           .context()
           .addCount(
               Counter.FILES_PRUNED,
-              scope.snapshot().findFiles(slice.shard().buckets(), TimeRange.ALL).size()
+              scope.snapshot().findFiles(split.shard().buckets(), TimeRange.ALL).size()
                   - fileCount);
     }
-    return slices.stream();
+    return splits.stream();
   }
 
-  private int getMaxSliceRows(int bytesPerRow) {
+  private int getMaxSplitRows(int bytesPerRow) {
     return Math.clamp(
         scope.context().getOperatorMemoryShare() / bytesPerRow, 1, scope.table().getSegmentRows());
   }
 
-  private BatchStream openBucketRanges(Function<ShardSlice, BatchStream> opener) {
+  private BatchStream openBucketRanges(Function<PageSplit, BatchStream> opener) {
     return new LazyStream(
         deferStreams(
             startScan(scan).flatMap(this::splitByBucket),
-            slice -> new ThrottledStream(scope, opener.apply(slice))));
+            split -> new ThrottledStream(scope, opener.apply(split))));
   }
 
-  private Stream<ShardSlice> splitByBucket(ShardSlice slice) {
-    List<DataFile> files = slice.listFiles(scope.snapshot());
-    return slice.splitByBucket(
+  private Stream<PageSplit> splitByBucket(PageSplit split) {
+    List<DataFile> files = split.listFiles(scope.snapshot());
+    return split.splitByBucket(
         files,
-        Math.min(getMaxSliceRows(TYPICAL_STATE_BYTES_PER_ROW), files.size() * SLICE_ROWS_PER_FILE),
-        getMaxSliceRows(STATE_BYTES_PER_ROW));
+        Math.min(getMaxSplitRows(TYPICAL_STATE_BYTES_PER_ROW), files.size() * SPLIT_ROWS_PER_FILE),
+        getMaxSplitRows(STATE_BYTES_PER_ROW));
   }
 
-  /** No group spans two bucket ranges, so the results of a slice are final. */
-  private BatchStream aggregateByKey(PlanNode.Aggregate aggregate, ShardSlice slice) {
-    List<DataFile> files = slice.listFiles(scope.snapshot());
-    if (slice.shard().buckets().getBucketCount() > 1
-        || slice.estimateBucketRows(files) <= getMaxSliceRows(STATE_BYTES_PER_ROW)
+  /** No group spans two bucket ranges, so the results of a split are final. */
+  private BatchStream aggregateByKey(PlanNode.Aggregate aggregate, PageSplit split) {
+    List<DataFile> files = split.listFiles(scope.snapshot());
+    if (split.shard().buckets().getBucketCount() > 1
+        || split.estimateBucketRows(files) <= getMaxSplitRows(STATE_BYTES_PER_ROW)
         || aggregate.calls().stream()
             .noneMatch(call -> call.function().equals(AggregateCall.FUNNEL_FUNCTION))) {
-      return executePlan(aggregate, slice);
+      return executePlan(aggregate, split);
     }
     List<TimeRange> pageTimes = new ArrayList<>();
     for (DataFile file : files) {
@@ -150,12 +150,12 @@ public final class StreamingPath {
                       .thenCompose(
                           reader ->
                               reader.findPageTimes(
-                                  slice.shard().buckets(), FileReaders.INDEX_PRIORITY))));
+                                  split.shard().buckets(), FileReaders.INDEX_PRIORITY))));
     }
-    List<ShardSlice> intervals =
-        slice.splitByTime(
+    List<PageSplit> intervals =
+        split.splitByTime(
             pageTimes,
-            Math.ceilDiv(getMaxSliceRows(STATE_BYTES_PER_ROW), DataFileWriter.COMPACTED_PAGE_ROWS));
+            Math.ceilDiv(getMaxSplitRows(STATE_BYTES_PER_ROW), DataFileWriter.COMPACTED_PAGE_ROWS));
     return new IntervalAggregation(
         aggregate,
         scan.findOutputs(PageScan.TIME_INDEX),
@@ -164,20 +164,20 @@ public final class StreamingPath {
   }
 
   /**
-   * Runs {@code plan} on the rows of {@code slice}, which the engine may read in several passes.
+   * Runs {@code plan} on the rows of {@code split}, which the engine may read in several passes.
    */
-  private BatchStream executePlan(PlanNode plan, ShardSlice slice) {
+  private BatchStream executePlan(PlanNode plan, PageSplit split) {
     return Engine.execute(
         plan,
         input ->
             scope.tryMatchPipeline(input) instanceof ScanPipeline pipeline
-                ? new PageScan(scope, pipeline).openRows(slice)
+                ? new PageScan(scope, pipeline).openRows(split)
                 : null,
         scope.context());
   }
 
   private static List<Supplier<BatchStream>> deferStreams(
-      Stream<ShardSlice> slices, Function<ShardSlice, BatchStream> opener) {
-    return slices.<Supplier<BatchStream>>map(slice -> () -> opener.apply(slice)).toList();
+      Stream<PageSplit> splits, Function<PageSplit, BatchStream> opener) {
+    return splits.<Supplier<BatchStream>>map(split -> () -> opener.apply(split)).toList();
   }
 }

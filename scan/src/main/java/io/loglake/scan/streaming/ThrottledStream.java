@@ -6,7 +6,7 @@ import io.loglake.scan.task.ScanScope;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds one of the node's slice permits during the first read, in which an aggregate consumes its
+ * Holds one of the node's split permits during the first read, in which an aggregate consumes its
  * input. A slow consumer therefore blocks no other query.
  */
 final class ThrottledStream implements BatchStream {
@@ -25,7 +25,7 @@ final class ThrottledStream implements BatchStream {
       return input.readBatch();
     }
     hasStarted = true;
-    Runnable release = scope.context().acquireSlicePermit();
+    Runnable release = scope.context().acquireSplitPermit();
     try {
       return input.readBatch();
     } finally {

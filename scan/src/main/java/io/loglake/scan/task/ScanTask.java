@@ -217,7 +217,7 @@ public final class ScanTask implements FilterContext.Provider {
 
   @Override
   public Runnable acquireLoadPermit() {
-    return context.acquireSlicePermit();
+    return context.acquireSplitPermit();
   }
 
   @Override

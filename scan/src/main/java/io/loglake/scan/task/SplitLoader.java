@@ -5,8 +5,8 @@ import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.cache.shard.FileSet;
 import io.loglake.cache.shard.ShardView;
-import io.loglake.cache.shard.UnpublishedSnapshot;
 import io.loglake.cache.shard.ValueSegments;
+import io.loglake.cache.shard.ViewSnapshot;
 import io.loglake.cache.source.UnreadableFileException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -109,7 +109,7 @@ public final class SplitLoader {
   public boolean recoverFrom(RuntimeException failure) {
     boolean hasNewFile = false;
     if (failure instanceof UnreadableFileException unreadable
-        && !(task.snapshot instanceof UnpublishedSnapshot)) {
+        && !(task.snapshot instanceof ViewSnapshot)) {
       for (ShardView view : views) {
         List<DataFile> failedFiles =
             view.listFiles(file -> file.path().equals(unreadable.getPath()));

@@ -16,21 +16,21 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the Parquet pages of a shard's files by key, without the cache. */
-final class StreamedSlices implements SliceCursor {
+final class StreamedSplits implements SplitCursor {
   private final ScanScope scope;
   private final List<ScanInput> scans;
   private final List<BucketScan> readers;
   private final Shard shard;
   private final MemoryAccount keyMemory;
 
-  /** By scan, the selected rows of the last slice in which it was read. */
+  /** By scan, the selected rows of the last split in which it was read. */
   private final long[] lastRowCounts;
 
-  private BucketRange slice;
+  private BucketRange split;
   private int endBucket;
   private @Nullable GroupTable keys;
 
-  StreamedSlices(ScanScope scope, List<ScanInput> scans, Shard shard) {
+  StreamedSplits(ScanScope scope, List<ScanInput> scans, Shard shard) {
     this.scope = scope;
     this.scans = scans;
     this.shard = shard;
@@ -39,7 +39,7 @@ final class StreamedSlices implements SliceCursor {
             .map(scan -> new BucketScan(scope, scan.pipeline(), scan.columns(), shard))
             .toList();
     keyMemory = MemoryAccount.createForKernel(scope.context());
-    slice = shard.buckets();
+    split = shard.buckets();
     lastRowCounts = new long[scans.size()];
     endBucket = shard.buckets().start();
   }
@@ -48,9 +48,9 @@ final class StreamedSlices implements SliceCursor {
   public int advance() {
     BucketRange buckets = new BucketRange(endBucket, shard.buckets().end());
     for (BucketScan reader : readers) {
-      buckets = reader.findFirstSlice(buckets);
+      buckets = reader.findFirstSplit(buckets);
     }
-    slice = buckets;
+    split = buckets;
     endBucket = buckets.end();
     keys = null;
     keyMemory.releaseUsed();
@@ -67,7 +67,7 @@ final class StreamedSlices implements SliceCursor {
     List<Column> columns = scans.get(scanIndex).columns();
     KeyedRowsBuilder builder = new KeyedRowsBuilder(columns, memory);
     lastRowCounts[scanIndex] = 0;
-    try (BatchStream pages = readers.get(scanIndex).openRows(slice)) {
+    try (BatchStream pages = readers.get(scanIndex).openRows(split)) {
       while (pages.readBatch() instanceof Batch page) {
         lastRowCounts[scanIndex] += page.rowCount();
         int[] keyIds =

@@ -16,31 +16,31 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The output of a {@link KeyedPlan} for one shard. A slice has no output until it is complete, so
+ * The output of a {@link KeyedPlan} for one shard. A split has no output until it is complete, so
  * one that fails is computed again by the generic engine, which needs less memory and raises only
  * the errors of selected rows.
  */
-final class SliceStream implements BatchStream {
+final class SplitStream implements BatchStream {
   private final ScanScope scope;
   private final Shard shard;
   private final KeyedPlan plan;
   private final Function<BucketRange, BatchStream> fallback;
   private final MemoryAccount memory;
 
-  private @Nullable SliceCursor cursor;
+  private @Nullable SplitCursor cursor;
   private BatchStream output = BatchStream.of(List.of());
 
   /** The buckets before this one have been passed to {@link #output}. */
   private int endBucket;
 
   /**
-   * The consecutive failures. Each doubles the slices of the next fallback, which has a high fixed
+   * The consecutive failures. Each doubles the splits of the next fallback, which has a high fixed
    * cost.
    */
   private int failureCount;
 
   /** {@code fallback} opens the same rows for a part of the shard. */
-  SliceStream(
+  SplitStream(
       ScanScope scope, Shard shard, KeyedPlan plan, Function<BucketRange, BatchStream> fallback) {
     this.scope = scope;
     this.shard = shard;
@@ -60,21 +60,21 @@ final class SliceStream implements BatchStream {
       if (endBucket == shard.buckets().end()) {
         return null;
       }
-      output = openNextSlice();
+      output = openNextSplit();
     }
   }
 
-  private BatchStream openNextSlice() {
+  private BatchStream openNextSplit() {
     int firstBucket = endBucket;
-    Runnable releasePermit = plan.isStreamed ? scope.context().acquireSlicePermit() : () -> {};
+    Runnable releasePermit = plan.isStreamed ? scope.context().acquireSplitPermit() : () -> {};
     try {
       // If the cursor fails, the fallback gets all remaining buckets.
       endBucket = shard.buckets().end();
       if (cursor == null) {
         cursor =
             plan.isStreamed
-                ? new StreamedSlices(scope, plan.scans, shard)
-                : new CachedSlices(plan.scans, shard, scope.context());
+                ? new StreamedSplits(scope, plan.scans, shard)
+                : new CachedSplits(plan.scans, shard, scope.context());
       }
       endBucket = cursor.advance();
       KeyedRows rows =

@@ -9,9 +9,8 @@ import io.loglake.core.table.TimeRange;
 import java.util.List;
 import java.util.Map;
 
-/** A table of only the segments of {@code view}, which queries do not read yet. */
-public record UnpublishedSnapshot(TableDefinition definition, ShardView view)
-    implements TableSnapshot {
+/** A table of only the file sets of {@code view}, over which a scan computes a partial result. */
+public record ViewSnapshot(TableDefinition definition, ShardView view) implements TableSnapshot {
   @Override
   public TableDefinition getDefinition() {
     return definition;
@@ -20,7 +19,7 @@ public record UnpublishedSnapshot(TableDefinition definition, ShardView view)
   /** Throws, so that nothing is cached under the version of other contents. */
   @Override
   public long getVersion() {
-    throw new UnsupportedOperationException("An unpublished snapshot has no version");
+    throw new UnsupportedOperationException("A snapshot of a view has no version");
   }
 
   @Override

@@ -24,12 +24,12 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the cached segments of a shard by key ordinal, in slices that fit the CPU cache. */
-final class CachedSlices implements SliceCursor {
-  private static final int MIN_SLICE_ROWS = 1 << 13;
+/** Merges the cached segments of a shard by key ordinal, in splits that fit the CPU cache. */
+final class CachedSplits implements SplitCursor {
+  private static final int MIN_SPLIT_ROWS = 1 << 13;
 
   /** Amortizes the fixed cost of reading from a segment. */
-  private static final int SLICE_ROWS_PER_SEGMENT = 512;
+  private static final int SPLIT_ROWS_PER_SEGMENT = 512;
 
   private final List<ScanInput> scans;
 
@@ -40,25 +40,25 @@ final class CachedSlices implements SliceCursor {
   /** By scan, the segments that have selected rows, oldest first. */
   private final List<List<SegmentRows>> segmentsByScan = new ArrayList<>();
 
-  private final long[] sliceRowCounts;
+  private final long[] splitRowCounts;
   private long shardRowCount;
-  private int targetRowCount = MIN_SLICE_ROWS;
+  private int targetRowCount = MIN_SPLIT_ROWS;
   private int endPart;
   private final RangeBatch listedRows = new RangeBatch();
 
   /**
-   * Keys are numbered as they appear. A key is in one slice only, so no slice clears this array.
+   * Keys are numbered as they appear. A key is in one split only, so no split clears this array.
    */
   private int[] numberByOrdinal = new int[1];
 
   private int firstNumber;
   private int lastNumber;
 
-  CachedSlices(List<ScanInput> scans, Shard shard, QueryContext context) {
+  CachedSplits(List<ScanInput> scans, Shard shard, QueryContext context) {
     this.scans = scans;
     buckets = shard.buckets();
     memory = MemoryAccount.createForKernel(context);
-    sliceRowCounts = new long[scans.size()];
+    splitRowCounts = new long[scans.size()];
     try {
       for (ScanInput scan : scans) {
         segmentsByScan.add(openSegments(scan, shard));
@@ -108,7 +108,7 @@ final class CachedSlices implements SliceCursor {
     numberByOrdinal = memory.grow(numberByOrdinal, ordinals.getLimit());
     targetRowCount =
         Math.clamp(
-            (long) SLICE_ROWS_PER_SEGMENT * segments.size(),
+            (long) SPLIT_ROWS_PER_SEGMENT * segments.size(),
             targetRowCount,
             KeyedOperator.MAX_CHUNK_ROWS * 3 / 4);
     return segments.reversed();
@@ -125,23 +125,23 @@ final class CachedSlices implements SliceCursor {
       partCount /= 2;
     }
     endPart += partCount;
-    segmentsByScan.forEach(segments -> segments.forEach(segment -> segment.advanceSlice(endPart)));
+    segmentsByScan.forEach(segments -> segments.forEach(segment -> segment.advanceSplit(endPart)));
     firstNumber = ++lastNumber;
     numberByOrdinal[KeyOrdinals.NULL_ORDINAL] = firstNumber + NULL_KEY_ID;
     return BucketParts.getFirstBucket(buckets, endPart);
   }
 
   /**
-   * Fills {@link #sliceRowCounts} for a slice that ends before {@code part}, and returns their sum.
+   * Fills {@link #splitRowCounts} for a split that ends before {@code part}, and returns their sum.
    */
   private long countNextRows(int part) {
     long totalCount = 0;
-    for (int scanIndex = 0; scanIndex < sliceRowCounts.length; scanIndex++) {
+    for (int scanIndex = 0; scanIndex < splitRowCounts.length; scanIndex++) {
       long rowCount = 0;
       for (SegmentRows segment : segmentsByScan.get(scanIndex)) {
         rowCount += segment.countNextRows(part);
       }
-      sliceRowCounts[scanIndex] = rowCount;
+      splitRowCounts[scanIndex] = rowCount;
       totalCount += rowCount;
     }
     return totalCount;
@@ -149,13 +149,13 @@ final class CachedSlices implements SliceCursor {
 
   @Override
   public long estimateRowCount(int scanIndex) {
-    return sliceRowCounts[scanIndex];
+    return splitRowCounts[scanIndex];
   }
 
   @Override
   public KeyedRows readRows(
-      int scanIndex, @Nullable KeySet requiredKeys, MemoryAccount sliceMemory) {
-    KeyedRowsBuilder builder = new KeyedRowsBuilder(scans.get(scanIndex).columns(), sliceMemory);
+      int scanIndex, @Nullable KeySet requiredKeys, MemoryAccount splitMemory) {
+    KeyedRowsBuilder builder = new KeyedRowsBuilder(scans.get(scanIndex).columns(), splitMemory);
 
     for (SegmentRows segment : segmentsByScan.get(scanIndex)) {
       IntUnaryOperator runFilter =

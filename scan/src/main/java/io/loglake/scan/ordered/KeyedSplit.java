@@ -4,7 +4,7 @@ import io.loglake.engine.memory.MemoryAccount;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a bucket range for all scans of a plan. The scans share dense ids of the keys. */
-interface KeySlice {
+interface KeyedSplit {
   int NULL_KEY_ID = 0;
 
   /**

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** The rows of {@code shard} whose time is in {@code times}. */
-record ShardSlice(Shard shard, TimeRange times) {
+record PageSplit(Shard shard, TimeRange times) {
   /** Returns the oldest file first, so that the rows of a key are nearly in time order. */
   List<DataFile> listFiles(TableSnapshot snapshot) {
     return snapshot.findFiles(shard.buckets(), times).stream()
@@ -21,8 +21,8 @@ record ShardSlice(Shard shard, TimeRange times) {
         .toList();
   }
 
-  ShardSlice intersectTimes(TimeRange other) {
-    return new ShardSlice(
+  PageSplit intersectTimes(TimeRange other) {
+    return new PageSplit(
         shard,
         new TimeRange(
             Math.max(times.minMillis(), other.minMillis()),
@@ -33,7 +33,7 @@ record ShardSlice(Shard shard, TimeRange times) {
    * Returns ascending time intervals, in each of which about {@code pageCount} of {@code pageTimes}
    * end.
    */
-  List<ShardSlice> splitByTime(List<TimeRange> pageTimes, int pageCount) {
+  List<PageSplit> splitByTime(List<TimeRange> pageTimes, int pageCount) {
     long[] pageEnds =
         pageTimes.stream()
             .filter(this::overlapsTimes)
@@ -41,15 +41,15 @@ record ShardSlice(Shard shard, TimeRange times) {
             .filter(end -> end < times.maxMillis())
             .sorted()
             .toArray();
-    List<ShardSlice> intervals = new ArrayList<>();
+    List<PageSplit> intervals = new ArrayList<>();
     long startMillis = times.minMillis();
     for (int index = pageCount - 1; index < pageEnds.length; index += pageCount) {
       if (pageEnds[index] >= startMillis) {
-        intervals.add(new ShardSlice(shard, new TimeRange(startMillis, pageEnds[index])));
+        intervals.add(new PageSplit(shard, new TimeRange(startMillis, pageEnds[index])));
         startMillis = pageEnds[index] + 1;
       }
     }
-    intervals.add(new ShardSlice(shard, new TimeRange(startMillis, times.maxMillis())));
+    intervals.add(new PageSplit(shard, new TimeRange(startMillis, times.maxMillis())));
     return intervals;
   }
 
@@ -70,10 +70,10 @@ record ShardSlice(Shard shard, TimeRange times) {
   }
 
   /**
-   * Returns slices that each have one bucket, or about {@code maxRowCount} rows of {@code files} at
+   * Returns splits that each have one bucket, or about {@code maxRowCount} rows of {@code files} at
    * most, of which hot buckets have at most {@code maxHotRowCount}.
    */
-  Stream<ShardSlice> splitByBucket(List<DataFile> files, long maxRowCount, long maxHotRowCount) {
+  Stream<PageSplit> splitByBucket(List<DataFile> files, long maxRowCount, long maxHotRowCount) {
     BucketRange buckets = shard.buckets();
     if (buckets.getBucketCount() == 1
         || (estimateBucketRows(files) <= maxRowCount && countHotRows(files) <= maxHotRowCount)) {
@@ -83,8 +83,7 @@ record ShardSlice(Shard shard, TimeRange times) {
     return Stream.of(
             new BucketRange(buckets.start(), middle), new BucketRange(middle, buckets.end()))
         .map(
-            half ->
-                new ShardSlice(new Shard(half, shard.stripeIndex(), shard.stripeCount()), times))
+            half -> new PageSplit(new Shard(half, shard.stripeIndex(), shard.stripeCount()), times))
         .flatMap(half -> half.splitByBucket(files, maxRowCount, maxHotRowCount));
   }
 
