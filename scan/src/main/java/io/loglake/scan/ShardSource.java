@@ -1,9 +1,13 @@
 package io.loglake.scan;
 
+import static io.loglake.core.ShortLists.mapList;
+
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.engine.Engine;
+import io.loglake.engine.operator.LazyStream;
+import io.loglake.engine.plan.KeyColumns;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.PlanSource;
 import io.loglake.scan.aggregate.AggregatePath;
@@ -15,6 +19,7 @@ import io.loglake.scan.streaming.StreamingPath;
 import io.loglake.scan.streaming.StreamingPolicy;
 import io.loglake.scan.task.ScanPlan;
 import io.loglake.scan.task.ScanScope;
+import io.loglake.scan.task.TableRead;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,15 +82,44 @@ record ShardSource(ScanScope scope, PathSelector selector, boolean usesKeyOrder)
   }
 
   private @Nullable BatchStream tryOpenCached(ScanPlan plan) {
-    boolean usesKernels = scope.resources().usesKernels;
+    if (!scope.resources().usesKernels
+        && !(plan instanceof ScanPlan.Rows || plan instanceof ScanPlan.LatestRows)) {
+      return null;
+    }
     return switch (plan) {
       case ScanPlan.Rows rows -> RowPath.openRows(scope, rows.read());
       case ScanPlan.LatestRows latestRows -> RowPath.tryOpen(scope, latestRows);
       case ScanPlan.Aggregate aggregate ->
-          usesKernels ? AggregatePath.tryOpen(scope, aggregate) : null;
-      case ScanPlan.Funnel funnel -> usesKernels ? FunnelPath.tryOpen(scope, funnel) : null;
-      case ScanPlan.Cohort cohort -> usesKernels ? CohortPath.tryOpen(this, cohort) : null;
+          AggregatePath.tryOpen(scope, aggregate) instanceof BatchStream rows
+              ? rows
+              : tryOpenEachSplit(plan.node(), aggregate.read());
+      case ScanPlan.Funnel funnel ->
+          FunnelPath.tryOpen(scope, funnel) instanceof BatchStream rows
+              ? rows
+              : tryOpenEachSplit(plan.node(), funnel.read());
+      case ScanPlan.Cohort cohort -> CohortPath.tryOpen(this, cohort);
       case ScanPlan.KeyOrder _, ScanPlan.EngineOperator _ -> null;
     };
+  }
+
+  /**
+   * Starts a declined kernel again on each split, so that the engine computes only those on which
+   * it fails again. Returns null if a row of {@code node} may combine several splits.
+   */
+  private @Nullable BatchStream tryOpenEachSplit(PlanNode node, TableRead read) {
+    if (scope.shards().size() < 2
+        || read.isLookup()
+        || KeyColumns.find(node, _ -> scope.getSchema().bucketFieldId()) == null) {
+      return null;
+    }
+    return new LazyStream(
+        mapList(
+            scope.shards(),
+            shard ->
+                () ->
+                    Engine.execute(
+                        node,
+                        new ShardSource(scope.selectShard(shard), selector, usesKeyOrder),
+                        scope.context())));
   }
 }

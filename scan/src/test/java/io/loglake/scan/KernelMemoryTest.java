@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.loglake.core.table.BucketRange;
+import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSchema;
@@ -105,6 +106,25 @@ class KernelMemoryTest {
     assertThat(tryOpenKernel(plan, context)).isNull();
     assertThat(table.execute(plan, table.getSnapshot(), SHARDS, context).size())
         .isEqualTo(KEY_COUNT);
+    assertThat(context.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void leavesOnlyTheSplitThatExceedsTheLimitToTheEngine() {
+    PlanNode plan = createPlan("aggregate");
+    List<Shard> shards =
+        Stream.of(
+                new BucketRange(0, 1000),
+                new BucketRange(1000, 64_000),
+                new BucketRange(64_000, Buckets.BUCKET_COUNT))
+            .map(Shard::of)
+            .toList();
+    var expectedRows = TestTable.countRows(table.execute(plan, table.getSnapshot(), SHARDS));
+    SimpleQueryContext context = new SimpleQueryContext(14 << 20);
+
+    assertThat(TestTable.countRows(table.execute(plan, table.getSnapshot(), shards, context)))
+        .isEqualTo(expectedRows);
+    assertThat(context.getCount(QueryContext.Counter.PATH_AGGREGATE)).isEqualTo(2);
     assertThat(context.getReservedBytes()).isZero();
   }
 

@@ -5,6 +5,7 @@ import io.loglake.cache.block.BlockGroup;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.dictionary.CodeSample;
 import io.loglake.cache.dictionary.DictionaryBudget;
+import io.loglake.core.cost.BlockKind;
 import io.loglake.core.table.Column;
 import java.time.Clock;
 import java.util.ArrayList;
@@ -69,6 +70,11 @@ public final class TableCodecs {
     @Override
     public long estimateHeapBytes() {
       return index.estimateHeapBytes();
+    }
+
+    @Override
+    public BlockKind getKind() {
+      return index.getKind();
     }
   }
 

@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey;
-import io.loglake.core.cost.BlockKind;
 import io.loglake.core.cost.CostModel;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -51,6 +50,6 @@ public final class IndexCosts {
   double estimateNanosPerRow(BlockKey key) {
     return Objects.requireNonNullElse(
         nanosPerRowByHash.getIfPresent(key.hashCode()),
-        CostModel.getLoadNanosPerRow(BlockKind.INDEX));
+        CostModel.getLoadNanosPerRow(key.getKind()));
   }
 }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * and loaded again, must be a part of {@code equals}. A type holds no state of a query, so any
  * thread can build it at any time, and it names columns by field id, so it keeps no derived column
  * reachable.
+ *
+ * <p>A build is expected to cost that of {@link #getKind}, until {@link IndexCosts} has measured
+ * one.
  */
 public interface IndexType extends BlockKey.Index {
   /** Returns the field ids of the columns that a build reads, besides the runs, keys and times. */

@@ -6,6 +6,7 @@ import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.PackedArray;
 import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.SegmentReader;
+import io.loglake.core.cost.BlockKind;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BytesVector;
 import io.loglake.engine.expression.Evaluator;
@@ -63,6 +64,11 @@ public final class TokenIndex {
     @Override
     public List<Integer> listInputs() {
       return List.of(fieldId);
+    }
+
+    @Override
+    public BlockKind getKind() {
+      return BlockKind.TEXT_INDEX;
     }
 
     @Override
