@@ -31,4 +31,4 @@ A query that never repeats pays for one name and one counter. A funnel or distin
 `ResultReuseTest` compares generated plans with the generic engine under late rows, deletion, compaction and bounds at the edges of files. Its repeated range of five days with a new late file reads 2 of 6 files.
 `ReusedResultsTest` does so through SQL under `DELETE`, schema changes, three time zones, a view and a revoked grant.
 
-The gain of reuse by itself in `bench history` was not measured, and is expected to be small: its dashboards read only the last day, which is scanned from the cache as before.
+[Its gain by itself](scan-plan-and-splits.md#reused-partial-results-stay) was measured later on uncached rows. That in `bench history` was not measured, and is expected to be small: its dashboards read only the last day, which is scanned from the cache as before.
