@@ -70,7 +70,7 @@ text, where `map<>` declares none. A registered descriptor has one meaning; a te
 - Only HTTP 404 with error code 40403 rejects a record, and only if the request began after the record was fetched.
 - A writer's reader waits at most 500 ms for a request. Then only that partition pauses, keeping the rows before the record.
 - Python's serializer registers a Base64 descriptor, so that form is read too.
-- A schema that cannot be parsed or has another format rejects its records, because waiting would stop the partition for good.
+- A schema of another format rejects its records. One that cannot be parsed did too at first, to keep the partition moving; it now makes the partition wait ([TB1](../bugs/bug-TB1-unparsed-schema-rejects-valid-records.md)).
 - JSON with a header never contacts the registry: no JSON text starts with a zero byte, and the schema adds nothing.
 - `format` is immutable, because `RESUME INGEST` compares saved rows with converted records.
 

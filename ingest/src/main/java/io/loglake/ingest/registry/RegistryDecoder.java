@@ -13,7 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 /**
  * Decodes the Kafka records of a table. They have the registry's header, a zero byte and a
  * big-endian schema id, which is optional for JSON. Throws {@link SchemaUnavailableException} while
- * the registry gives no answer about a binary record's schema. Not thread-safe.
+ * a binary record's schema cannot be fetched or parsed. Not thread-safe.
  */
 public final class RegistryDecoder implements RecordDecoder {
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
@@ -108,18 +108,24 @@ public final class RegistryDecoder implements RecordDecoder {
   private SchemaLookup.Parsed getSchema(int schemaId) {
     return switch (registry.findSchema(schemaId, observedNanos, waitsForResponses)) {
       case SchemaLookup.Parsed schema when schema.format() == format -> schema;
-      case SchemaLookup.Parsed schema ->
-          throw new InvalidRecordException(
-              "Schema %d has the format '%s', but the table has format = '%s'"
-                  .formatted(schemaId, schema.format(), format));
+      case SchemaLookup.Parsed schema -> throw createFormatError(schemaId, schema.format());
       case SchemaLookup.Unsupported(String reason) ->
           throw new InvalidRecordException(
-              "Schema %d is invalid or not supported: %s".formatted(schemaId, reason));
+              "Schema %d is not supported: %s".formatted(schemaId, reason));
       case SchemaLookup.Missing() ->
           throw new InvalidRecordException(
               "Schema %d does not exist in the schema registry".formatted(schemaId));
-      case SchemaLookup.Failed(String cause) ->
-          throw new SchemaUnavailableException(schemaId, cause);
+      case SchemaLookup.Failed(String _, RecordFormat other)
+          when other != null && other != format ->
+          throw createFormatError(schemaId, other);
+      case SchemaLookup.Failed failure ->
+          throw new SchemaUnavailableException(schemaId, failure.cause());
     };
+  }
+
+  private InvalidRecordException createFormatError(int schemaId, RecordFormat schemaFormat) {
+    return new InvalidRecordException(
+        "Schema %d has the format '%s', but the table has format = '%s'"
+            .formatted(schemaId, schemaFormat, format));
   }
 }

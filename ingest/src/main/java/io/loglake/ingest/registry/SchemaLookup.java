@@ -10,6 +10,7 @@ import io.loglake.ingest.protobuf.ProtobufReader;
 import io.loglake.ingest.protobuf.ProtobufSchema;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The result of one attempt to fetch and parse a schema. */
 sealed interface SchemaLookup {
@@ -18,38 +19,55 @@ sealed interface SchemaLookup {
   record Parsed(RecordFormat format, Supplier<SchemaReader> readerFactory, int sizeBytes)
       implements SchemaLookup {}
 
-  /** The schema exists, but no later attempt could use it. */
+  /** The schema has a type other than Avro and Protobuf. */
   record Unsupported(String reason) implements SchemaLookup {}
 
   /** The id did not exist at the time of the request. */
   record Missing() implements SchemaLookup {}
 
-  /** The registry gave no answer about the id. */
-  record Failed(String cause) implements SchemaLookup {}
+  /**
+   * The id's records may be valid, but cannot be read now.
+   *
+   * @param format null unless the registry has returned the schema and it could not be parsed
+   */
+  record Failed(String cause, @Nullable RecordFormat format) implements SchemaLookup {
+    Failed(String cause) {
+      this(cause, null);
+    }
+  }
+
+  /** A correction in the registry or a later release can make such a schema readable. */
+  static Failed createParseFailure(String reason, @Nullable RecordFormat format) {
+    return new Failed(
+        "it is invalid or not supported: %s. To reject its records, delete the schema permanently from the registry"
+            .formatted(Ascii.truncate(reason, MAX_REASON_LENGTH, "...")),
+        format);
+  }
 
   static SchemaLookup parseSource(RegistryClient.Source source) {
+    return switch (source.schemaType) {
+      case "AVRO" -> parseSchema(RecordFormat.AVRO, source);
+      case "PROTOBUF" -> parseSchema(RecordFormat.PROTOBUF, source);
+      case "JSON" -> new Unsupported("schemaType=JSON needs a table with format = 'json'");
+      default ->
+          new Unsupported(
+              "schemaType=" + Ascii.truncate(source.schemaType, MAX_REASON_LENGTH, "..."));
+    };
+  }
+
+  private static SchemaLookup parseSchema(RecordFormat format, RegistryClient.Source source) {
     try {
-      return switch (source.schemaType) {
-        case "AVRO" -> {
-          AvroType type = AvroType.parseSchema(List.copyOf(source.textsByName.values()));
-          yield new Parsed(RecordFormat.AVRO, () -> new AvroReader(type), source.sizeBytes);
-        }
-        case "PROTOBUF" -> {
-          ProtobufSchema schema = new ProtobufSchema(ProtoFiles.parseFiles(source.textsByName));
-          yield new Parsed(
-              RecordFormat.PROTOBUF, () -> new ProtobufReader(schema), source.sizeBytes);
-        }
-        case "JSON" -> new Unsupported("schemaType=JSON needs a table with format = 'json'");
-        default ->
-            new Unsupported(
-                "schemaType=" + Ascii.truncate(source.schemaType, MAX_REASON_LENGTH, "..."));
-      };
+      if (format == RecordFormat.AVRO) {
+        AvroType type = AvroType.parseSchema(List.copyOf(source.textsByName.values()));
+        return new Parsed(format, () -> new AvroReader(type), source.sizeBytes);
+      }
+      ProtobufSchema schema = new ProtobufSchema(ProtoFiles.parseFiles(source.textsByName));
+      return new Parsed(format, () -> new ProtobufReader(schema), source.sizeBytes);
     } catch (RuntimeException exception) {
-      return new Unsupported(
-          Ascii.truncate(String.valueOf(exception.getMessage()), MAX_REASON_LENGTH, "..."));
+      return createParseFailure(String.valueOf(exception.getMessage()), format);
     } catch (StackOverflowError _) {
       // The libraries' parsers are recursive, and have no depth limit.
-      return new Unsupported("types or options are nested too deeply");
+      return createParseFailure("types or options are nested too deeply", format);
     }
   }
 }

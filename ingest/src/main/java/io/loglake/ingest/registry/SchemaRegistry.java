@@ -133,7 +133,7 @@ public final class SchemaRegistry implements AutoCloseable {
       }
       return result;
     } catch (RegistryClient.SchemaLimitException exception) {
-      return new SchemaLookup.Unsupported(String.valueOf(exception.getMessage()));
+      return SchemaLookup.createParseFailure(String.valueOf(exception.getMessage()), null);
     } catch (IOException | InterruptedException | RuntimeException exception) {
       return new SchemaLookup.Failed(String.valueOf(exception.getMessage()));
     }

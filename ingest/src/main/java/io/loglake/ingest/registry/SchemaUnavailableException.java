@@ -1,6 +1,6 @@
 package io.loglake.ingest.registry;
 
-/** The registry has not said what a schema id means, so the record must be read again later. */
+/** A record's schema could not be fetched or parsed, so the record must be read again later. */
 public final class SchemaUnavailableException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 

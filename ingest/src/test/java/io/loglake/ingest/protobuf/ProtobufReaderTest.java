@@ -6,6 +6,7 @@ import static io.loglake.ingest.protobuf.ProtobufRecords.parseFirstMessage;
 import static io.loglake.ingest.registry.ConverterFixture.createColumn;
 import static io.loglake.ingest.registry.ConverterFixture.createPathColumn;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -14,6 +15,7 @@ import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.type.DataType;
 import io.loglake.ingest.registry.ConverterFixture;
 import io.loglake.ingest.registry.MockRegistry;
+import io.loglake.ingest.registry.SchemaUnavailableException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
@@ -356,15 +358,13 @@ class ProtobufReaderTest {
       message A { optional Absent value = 1; } | Absent
       edition = "1999"; message A { int32 value = 1; } | 1999
       """)
-  void rejectsTheRecordsOfUnsupportedSchemas(String schema, String expectedReason) {
+  void rejectsNoRecordOfAnUnsupportedSchema(String schema, String expectedCause) {
     fixture.createTable("protobuf", createColumn("value", DataType.VARCHAR));
+    byte[] record = addHeader(fixture.server.registerSchema("PROTOBUF", schema), new byte[0]);
 
-    assertThat(
-            fixture.convertRecord(
-                addHeader(fixture.server.registerSchema("PROTOBUF", schema), new byte[0])))
-        .asString()
-        .startsWith("Schema 1 is invalid or not supported")
-        .contains(expectedReason);
+    assertThatThrownBy(() -> fixture.convertRecord(record))
+        .isInstanceOf(SchemaUnavailableException.class)
+        .hasMessageContainingAll("schema 1", "is invalid or not supported", expectedCause);
   }
 
   @Test

@@ -154,28 +154,61 @@ class SchemaRegistryTest {
   }
 
   @Test
-  void rejectsTheRecordsOfUnusableSchemas() {
-    String[] references =
-        IntStream.range(0, 101).mapToObj(index -> "r" + index).toArray(String[]::new);
+  void rejectsTheRecordsOfAnotherFormat() {
     server.registerReference("cycle", "syntax = 'proto3';", "cycle");
-    List.of(references).forEach(name -> server.registerReference(name, "\"int\""));
 
     assertRejected(server.registerSchema("JSON", "{}"), "schemaType=JSON");
     assertRejected(
         server.registerSchema("PROTOBUF", "message A {}", "cycle"), "has the format 'protobuf'");
-    assertRejected(server.registerSchema("AVRO", "{"), "is invalid or not supported");
-    assertRejected(server.registerSchema("AVRO", SCHEMA + " ".repeat(1 << 20)), "over 1 MiB");
-    assertRejected(server.registerSchema("AVRO", SCHEMA, references), "over 100 references");
+    assertRejected(server.registerSchema("PROTOBUF", "message {"), "has the format 'protobuf'");
+  }
+
+  @Test
+  void rejectsNoRecordOfASchemaThatCannotBeParsed() {
+    String[] references =
+        IntStream.range(0, 101).mapToObj(index -> "r" + index).toArray(String[]::new);
+    List.of(references).forEach(name -> server.registerReference(name, "\"int\""));
+
+    assertUnavailable(server.registerSchema("AVRO", "{"), "is invalid or not supported");
+    assertUnavailable(server.registerSchema("AVRO", SCHEMA + " ".repeat(1 << 20)), "over 1 MiB");
+    assertUnavailable(server.registerSchema("AVRO", SCHEMA, references), "over 100 references");
     for (int depth : new int[] {102, 30_000}) {
-      assertRejected(
+      createTable();
+      assertUnavailable(
           server.registerSchema(
               "AVRO",
               "{\"type\":\"array\",\"items\":".repeat(depth) + "\"int\"" + "}".repeat(depth)),
           "nest");
-      assertRejected(
+      fixture.createTable("protobuf", createColumn("id", DataType.BIGINT));
+      assertUnavailable(
           server.registerSchema("PROTOBUF", "message A {".repeat(depth) + "}".repeat(depth)),
           "nest");
     }
+  }
+
+  @Test
+  void readsTheRecordsOnceAReferenceIsCorrected() throws InterruptedException {
+    server.registerReference("other", "{");
+    assertUnavailable(server.registerSchema("AVRO", SCHEMA, "other"), "is invalid");
+
+    server.registerReference("other", "{\"type\":\"fixed\",\"name\":\"Other\",\"size\":1}");
+
+    assertThat(retryUntilAvailable()).isEqualTo(ROW);
+  }
+
+  @Test
+  void rejectsTheRecordsOnceAnInvalidSchemaIsDeleted() throws InterruptedException {
+    assertUnavailable(server.registerSchema("AVRO", "{"), "delete the schema permanently");
+
+    server.forcedResponse = new MockRegistry.Response(404, "{\"error_code\":40403}");
+
+    assertThat(retryUntilAvailable()).isEqualTo("Schema 1 does not exist in the schema registry");
+  }
+
+  private void assertUnavailable(int schemaId, String expectedCause) {
+    assertThatThrownBy(() -> fixture.convertRecord(addHeader(schemaId, new byte[1])))
+        .isInstanceOf(SchemaUnavailableException.class)
+        .hasMessageContaining(expectedCause);
   }
 
   private void assertRejected(int schemaId, String expectedReason) {
