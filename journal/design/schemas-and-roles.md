@@ -30,9 +30,12 @@ The feature was written before those fixes, and read every name and privilege fr
 ## Tests
 
 `SchemasAndRolesTest` compares scripts with PostgreSQL, with SQLSTATEs, and `GeneratedPrivilegesTest` random sessions of four users. `RoleTest` has the snapshots and conflicts, which PostgreSQL's locks would block.
+The random sessions found that `SET SCHEMA` to a table's own schema failed. Four seeds of 1,200 steps then passed. They compare rows and whether a statement fails, and have no `DELETE`, which needs `SELECT` on the whole table only in LogLake.
 `HiddenValueTest` reads through roles, schemas, column grants and a user's own views. `SchemaRoutesTest` and `OpenTableTest` cover Kafka, import, verify, HTTP and Iceberg.
 
 ## Remaining
 
-- `pg_class` and `has_table_privilege` list every account. Role OIDs are consecutive, and change when a user is created or dropped.
+- `pg_class` and `has_table_privilege` list every account, and the latter reads `system.roles` many times. Resolving the accounts once per statement cut its thread CPU time with 2,000 users
+  from 53 to 71 ms to 28 to 29 ms (three series of 40 calls in one process each). Functions written in Java would not need the listing.
+- Role OIDs are consecutive, and change when a user is created or dropped.
 - Reads of `pg_catalog` after uncommitted DDL are refused. There is no `pg_default_acl`, `SET ROLE` or `DROP OWNED`.

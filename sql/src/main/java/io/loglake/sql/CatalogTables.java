@@ -84,7 +84,7 @@ final class CatalogTables {
   private Stream<List<@Nullable Object>> streamRelations(
       StatementEnvironment environment, boolean includesSizes) {
     Privileges viewer = environment.getPrivileges();
-    Map<String, Long> roleOids = PrivilegeTables.computeRoleOids(viewer.getCatalog());
+    Map<String, Long> roleOids = PrivilegeTables.computeRoleOids(viewer);
     return Stream.concat(
         environment.listAccessibleTables().stream()
             .map(table -> describeTable(environment, roleOids, table, includesSizes)),

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -122,10 +123,11 @@ final class PrivilegeTables {
   }
 
   /** The OIDs are consecutive, so they change when a user or role is created or dropped. */
-  static Map<String, Long> computeRoleOids(CatalogReader catalog) {
+  static Map<String, Long> computeRoleOids(Privileges viewer) {
     Map<String, Long> oidsByName = new LinkedHashMap<>();
-    UserDirectory.listAccounts(catalog)
-        .forEach(account -> oidsByName.put(account.name(), ADMIN_OID + oidsByName.size()));
+    viewer
+        .listAllAccounts()
+        .forEach(role -> oidsByName.put(role.getUserName(), ADMIN_OID + oidsByName.size()));
     return oidsByName;
   }
 
@@ -136,24 +138,23 @@ final class PrivilegeTables {
   }
 
   private static Stream<List<@Nullable Object>> streamRoleRows(StatementEnvironment environment) {
-    CatalogReader catalog = environment.getPrivileges().getCatalog();
-    Map<String, Long> roleOids = computeRoleOids(catalog);
-    return environment.listAccounts().stream()
+    var nextOid = new AtomicLong(ADMIN_OID);
+    return environment.listAccountPrivileges().stream()
         .map(
-            account ->
+            role ->
                 createRow(
-                    account.name(),
-                    roleOids.get(account.name()),
-                    new Privileges(catalog, account).getRoleName(),
-                    account.canLogIn(),
-                    account.roleNames().stream().sorted().toList(),
-                    List.copyOf(new Privileges(catalog, account).listRoleNames())));
+                    role.getUserName(),
+                    nextOid.getAndIncrement(),
+                    role.getRoleName(),
+                    role.getUser().canLogIn(),
+                    role.getUser().roleNames().stream().sorted().toList(),
+                    List.copyOf(role.listRoleNames())));
   }
 
   private static Stream<List<@Nullable Object>> streamSchemaRows(StatementEnvironment environment) {
     environment.recordReadableRelationListing();
     Privileges viewer = environment.getPrivileges();
-    Map<String, Long> roleOids = computeRoleOids(viewer.getCatalog());
+    Map<String, Long> roleOids = computeRoleOids(viewer);
     return Stream.concat(
             streamListedSchemas(viewer),
             SchemaDirectory.SYSTEM_NAMES.stream()

@@ -48,6 +48,10 @@ public final class Privileges implements SelectPrivileges {
   private final Supplier<Map<RelationId, Set<Integer>>> grantedFieldIds =
       Suppliers.memoize(this::collectGrantedFieldIds);
 
+  /** A catalog function reads {@code system.roles} many times in one statement. */
+  private final Supplier<List<Privileges>> allAccounts =
+      Suppliers.memoize(this::collectAllAccounts);
+
   Privileges(CatalogReader catalog, UserAccount user) {
     this(catalog, user, null);
   }
@@ -271,6 +275,19 @@ public final class Privileges implements SelectPrivileges {
 
   private Stream<Grants> streamGrants() {
     return streamRoles().map(UserAccount::grants);
+  }
+
+  /**
+   * Returns the privileges of each user and role of this catalog state, in the order of their OIDs.
+   */
+  List<Privileges> listAllAccounts() {
+    return allAccounts.get();
+  }
+
+  private List<Privileges> collectAllAccounts() {
+    return UserDirectory.listAccounts(catalog).stream()
+        .map(account -> new Privileges(catalog, account))
+        .toList();
   }
 
   private Map<String, UserAccount> collectRoles() {

@@ -1,5 +1,6 @@
 package io.loglake.sql;
 
+import com.google.common.collect.Lists;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.ErrorCode;
@@ -154,8 +155,12 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
   }
 
   List<UserAccount> listAccounts() {
+    return Lists.transform(listAccountPrivileges(), Privileges::getUser);
+  }
+
+  List<Privileges> listAccountPrivileges() {
     reads.recordUserListing();
-    return UserDirectory.listAccounts(getPrivileges().getCatalog());
+    return getPrivileges().listAllAccounts();
   }
 
   private List<ViewDefinition> listViews() {
