@@ -343,7 +343,7 @@ class CatalogOwnershipTest {
         var second = new TestCluster(directory.resolve("second"), 1, store)) {
       try (CatalogClient writer = first.startClient("writer")) {
         createTable(writer, "events");
-        writer.changeDefinitions(batch -> batch.setProperty("user/ada", "verifier"));
+        writer.changeDefinitions(batch -> batch.setProperty("user/ada", "{}"));
       }
       first.stopAll();
 
