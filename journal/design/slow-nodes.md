@@ -98,3 +98,5 @@ the factor of 4; the queue and the cold loads add the rest.
 
 The harness cannot show it, because its scans sleep, and its gain was not measured. One run without a control at `9033290`: four local one-core query nodes on a busy machine, `query.warm_standbys=false`,
 `bench peak load --lookups 0` at scale 0.002, and the same fault for 30 s. From 1.4 s, funnel p99 went to 2.2, 6.6, 2.3 and 1.8 s. A quarter of the clients used the throttled node.
+
+Shedding and the cold routes around slow nodes were later replaced: see [late-binding.md](late-binding.md).

@@ -320,6 +320,17 @@ public final class SegmentCache implements AutoCloseable {
             });
   }
 
+  /** Returns the owned shards whose columns in use have been prefetched; none without columns. */
+  public Set<Shard> listWarmShards(TableSnapshot latest) {
+    TableCache table = getTable(latest);
+    List<Column> columns = table.getColumnUsage().getColumnsInUse(clock.millis());
+    return table.getOwnedShards().stream()
+        .filter(
+            shard ->
+                !columns.isEmpty() && table.getShard(shard).getWarmColumns().containsAll(columns))
+        .collect(Collectors.toSet());
+  }
+
   /** Returns the field ids of the columns that queries on this node use, by table id. */
   public Map<Long, List<Integer>> getColumnsInUse() {
     return tables.entrySet().stream()

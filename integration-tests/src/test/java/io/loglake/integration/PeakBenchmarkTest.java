@@ -33,6 +33,7 @@ class PeakBenchmarkTest {
     assertThat(report.get("varied_sample_count").asInt()).isPositive();
     assertThat(report.at("/phases/normal/varied_scans/count").asInt(-1)).isZero();
     assertThat(report.at("/phases/with_varied/funnel/count").asInt()).isPositive();
+    assertThat(report.at("/time/columns/0/last_millis").asDouble()).isPositive();
     assertThat(report.at("/heavy_scans/count").asInt()).isPositive();
     assertThat(output.resolve("scan-latency.svg")).content().startsWith("<svg");
   }

@@ -17,14 +17,12 @@ import io.loglake.query.balance.LayoutMaintainer;
 import io.loglake.query.coordinator.Combiner;
 import io.loglake.query.coordinator.Coordinator;
 import io.loglake.query.layout.LayoutReader;
-import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.routing.CombinerRouter;
 import io.loglake.query.routing.WorkerMonitor;
 import io.loglake.query.routing.WorkerRouter;
 import io.loglake.query.trace.TraceLog;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.ShardOwnership;
-import io.loglake.query.worker.WarmStandbys;
 import io.loglake.query.worker.Worker;
 import io.loglake.rpc.RelayingRpcClient;
 import io.loglake.rpc.RpcServer;
@@ -76,7 +74,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
       Setting.ofBoolean(
           "query.warm_standbys",
           "true",
-          "Whether spare cache memory holds standby shards, which then take scans from owners with longer queues.");
+          "Whether spare cache memory holds standby shards before they are needed. Otherwise a node loads one only once its owner has fallen behind.");
 
   /** The server's listeners share it, and list it among their settings. */
   public static final Setting<Duration> SHUTDOWN_TIMEOUT =
@@ -147,7 +145,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
             maxMemoryBytes == 0 ? poolBytes * 3 / 4 : maxMemoryBytes,
             node.dataDirectory().resolve("spill"));
     this.scans = scans;
-    ownership = new ShardOwnership(scans, node.settings().get(WARM_STANDBYS));
+    ownership = new ShardOwnership(nodeId, scans, node.settings().get(WARM_STANDBYS));
     worker = new Worker(node, catalog, scans, ownership, memory, server, rpc);
     layouts = new LayoutReader(catalog);
     NodeInfo self =
@@ -265,23 +263,15 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
       ownership.publishShards(
           snapshot.getTables().stream().map(this::findAssignment).toList(),
+          worker.measureLoad(),
           BackgroundSlowdown.readFactor(catalog));
     }
   }
 
   private ShardOwnership.Assignment findAssignment(TableSnapshot table) {
-    List<ShardLayout.Entry> entries = layouts.getLayout(table.getDefinition().tableId()).entries();
+    long tableId = table.getDefinition().tableId();
     return new ShardOwnership.Assignment(
-        table,
-        entries.stream()
-            .filter(entry -> entry.owner().equals(nodeId) || entry.nextOwner().equals(nodeId))
-            .map(ShardLayout.Entry::shard)
-            .toList(),
-        WarmStandbys.listCandidates(entries, nodeId),
-        entries.stream()
-            .filter(entry -> entry.candidates().contains(nodeId))
-            .map(ShardLayout.Entry::shard)
-            .toList());
+        table, layouts.getLayout(tableId), entry -> router.inspectOtherCandidates(tableId, entry));
   }
 
   private List<Subscription> listSubscriptions() {

@@ -171,6 +171,11 @@ public class ScanService implements AutoCloseable {
     return !isRunningWarmUp && cache.isWarm();
   }
 
+  /** Returns the owned shards of a table that a scan would not have to load. */
+  public Set<Shard> listWarmShards(TableSnapshot latest) {
+    return isRunningWarmUp ? Set.of() : cache.listWarmShards(latest);
+  }
+
   /** Divides the rate at which standby shards are copied to disk by {@code factor}. */
   public void setBackgroundSlowdown(int factor) {
     cache.setBackgroundSlowdown(factor);

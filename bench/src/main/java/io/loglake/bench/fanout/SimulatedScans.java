@@ -31,6 +31,7 @@ import io.loglake.scan.task.ScanPredicates;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -151,9 +152,13 @@ final class SimulatedScans extends ScanService {
         : findPredicates(snapshot, node.getChildren().getFirst());
   }
 
+  void stopNode() {
+    cache.setStopped(true);
+  }
+
   /** Makes this node like a new process: its cache is empty, and its code is not compiled. */
-  void resetNode() {
-    cache.clear();
+  void restartNode() {
+    cache.setStopped(false);
     uncompiledNanos.set(UNCOMPILED_WORK_NANOS);
   }
 
@@ -209,6 +214,11 @@ final class SimulatedScans extends ScanService {
   @Override
   public boolean isWarm() {
     return cache.isWarm();
+  }
+
+  @Override
+  public Set<Shard> listWarmShards(TableSnapshot latest) {
+    return cache.listWarmShards();
   }
 
   @Override

@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.loglake.bench.common.Benchmarks;
 import io.loglake.bench.common.MachineSpeed;
 import io.loglake.bench.common.MarkdownTable;
 import io.loglake.cli.SettingConsumer;
@@ -168,9 +169,11 @@ final class SlowNodesCommand implements Callable<Integer> {
 
   /** Measures every query that ends after the fault has begun. No client uses a faulty node. */
   private void measureFault(FanOutCluster cluster, Fault fault, MarkdownTable table) {
+    Benchmarks.printProgress("Measuring " + fault);
     List<Integer> faultyIndexes = selectFaultyIndexes(fault);
     if (fault == Fault.ZONE_RETURN) {
       faultyIndexes.forEach(index -> cluster.setState(index, NodeInfo.State.DOWN));
+      faultyIndexes.forEach(index -> nodes.get(index).stopNode());
     }
     SimulatedClients clients =
         new SimulatedClients(
@@ -258,7 +261,7 @@ final class SlowNodesCommand implements Callable<Integer> {
       case PARTITIONED -> cluster.network.partitionedAddresses.add(cluster.getAddress(nodeIndex));
       case ZONE_DOWN -> cluster.setState(nodeIndex, NodeInfo.State.DOWN);
       case ZONE_RETURN -> {
-        nodes.get(nodeIndex).resetNode();
+        nodes.get(nodeIndex).restartNode();
         cluster.setState(nodeIndex, NodeInfo.State.UP);
       }
     }

@@ -7,12 +7,15 @@ import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Shard;
 import io.loglake.query.balance.ShardBalancer.Assignment;
 import io.loglake.query.balance.WorkerStates.State;
+import io.loglake.query.layout.LayoutReader;
 import io.loglake.query.layout.ShardLayout.Entry;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,7 +23,7 @@ import java.util.stream.Stream;
 
 /** Selects the owners and standbys of the shards of one group of the ring. */
 final class GroupPlanner {
-  private static final int CANDIDATE_COUNT = 3;
+  private static final int NEAR_CANDIDATE_COUNT = 3;
 
   /** A node gives up shards once its measured load exceeds the mean by this factor. */
   private static final double MAX_MEASURED_LOAD_RATIO = 1.08;
@@ -124,7 +127,7 @@ final class GroupPlanner {
     double[] distances = group.computeDistances(position);
     Map<String, Double> distanceByNodeId = new LinkedHashMap<>();
     group
-        .selectNodeIds(position, CANDIDATE_COUNT, states::isRetained)
+        .selectNodeIds(position, NEAR_CANDIDATE_COUNT, states::isRetained)
         .forEach(nodeId -> distanceByNodeId.put(nodeId, distances[nodeIds.indexOf(nodeId)]));
     return createAssignment(entry, distanceByNodeId);
   }
@@ -188,16 +191,29 @@ final class GroupPlanner {
               .filter(nodeId -> states.getState(nodeId) != State.COLD || !states.isUp(owner.nodeId))
               .orElse(owner.nodeId);
     }
-    return new Entry(
-        previous.shard(),
+    List<String> candidates =
         Stream.concat(
                 Stream.of(servingId, owner.nodeId, standbyId),
                 owner.distanceByNodeId.keySet().stream())
             .filter(nodeId -> !nodeId.isEmpty())
             .distinct()
-            .limit(CANDIDATE_COUNT)
+            .limit(NEAR_CANDIDATE_COUNT)
+            .toList();
+    return new Entry(
+        previous.shard(),
+        Stream.concat(candidates.stream(), selectDistantNode(previous.shard(), candidates).stream())
             .toList(),
         servingId.equals(owner.nodeId) ? "" : owner.nodeId);
+  }
+
+  /**
+   * Selects a further candidate from the whole group by rendezvous hashing, through which load can
+   * leave several weak neighbors in one step.
+   */
+  private Optional<String> selectDistantNode(Shard shard, List<String> nearNodeIds) {
+    return nodeIds.stream()
+        .filter(nodeId -> states.isRetained(nodeId) && !nearNodeIds.contains(nodeId))
+        .max(Comparator.comparingLong(nodeId -> LayoutReader.hashPair(shard, nodeId)));
   }
 
   private Map<String, Double> getCoreCounts(Predicate<String> isIncluded) {

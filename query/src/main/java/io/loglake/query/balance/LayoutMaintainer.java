@@ -165,8 +165,7 @@ public final class LayoutMaintainer {
             .planLayout(
                 current.layout(),
                 current.layout().isInUse() || !load.isEmpty(),
-                loads.isReportMissing()
-                        || load.values().stream().mapToLong(Long::longValue).sum() < minBusyNanos
+                load.values().stream().mapToLong(Long::longValue).sum() < minBusyNanos
                     ? Map.of()
                     : load);
     if (!listOwners(next).equals(listOwners(current.layout()))) {

@@ -173,11 +173,6 @@ final class LoadCollector {
     return busyNanosByNode;
   }
 
-  /** A worker that missed a report would seem idle, so such a measurement must move no shard. */
-  boolean isReportMissing() {
-    return !unresponsiveNodeIds.isEmpty();
-  }
-
   void startMeasurement() {
     loadByTable.clear();
     unresponsiveNodeIds.clear();

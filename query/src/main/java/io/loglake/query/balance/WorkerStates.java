@@ -17,7 +17,10 @@ record WorkerStates(Map<String, State> stateByNodeId) {
     WARMING,
     /** Warming for so long that moves no longer wait for it; its cache may be too small. */
     WARMING_TIMED_OUT,
-    /** Up in the catalog, but a load poll of the current measurement failed. */
+    /**
+     * Up in the catalog, but a load poll of the current measurement failed. It would seem idle, so
+     * it neither gets nor loses shards.
+     */
     UNRESPONSIVE,
     /** Down or draining, and expected to return. */
     ABSENT,

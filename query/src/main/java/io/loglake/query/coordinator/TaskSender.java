@@ -200,7 +200,7 @@ final class TaskSender {
               ShardLayout.Entry entry, Set<String> excludedNodeIds) {
             Set<String> nodeIds = Sets.union(excludedNodeIds, avoidedNodeIds);
             return prefersOwners
-                ? services.router().selectLookupNode(entry, nodeIds)
+                ? services.router().selectLookupNode(template.request.tableId(), entry, nodeIds)
                 : services.router().selectScanNode(template.request.tableId(), entry, nodeIds);
           }
 

@@ -38,10 +38,12 @@ public final class LayoutReader {
    * Selects one of {@code nodes}, by rendezvous hashing, for a shard without a usable candidate.
    */
   public static NodeInfo selectFallback(Shard shard, List<NodeInfo> nodes) {
-    return Collections.max(
-        nodes,
-        Comparator.comparingLong(
-            node -> HashCommon.murmurHash3(shard.getId() << 32 ^ node.nodeId().hashCode())));
+    return Collections.max(nodes, Comparator.comparingLong(node -> hashPair(shard, node.nodeId())));
+  }
+
+  /** Returns the score of a node for a shard in rendezvous hashing. */
+  public static long hashPair(Shard shard, String nodeId) {
+    return HashCommon.murmurHash3(HashCommon.murmurHash3(shard.getId()) ^ nodeId.hashCode());
   }
 
   public VersionedLayout readLayout(long tableId) {

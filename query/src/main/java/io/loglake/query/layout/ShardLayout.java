@@ -36,8 +36,9 @@ public record ShardLayout(List<Entry> entries, BucketRing ring, boolean isInUse)
   /**
    * A shard and the ids of its nodes.
    *
-   * @param candidates up to three nodes in order of preference: the owner, the standby, and one
-   *     that caches nothing of the shard
+   * @param candidates up to four nodes in order of preference: the owner, the standby, a third
+   *     neighbor on the ring, and any other node of their group. The last two load the shard only
+   *     once its scans wait too long.
    * @param nextOwner the node that warms its cache to take over, or empty
    */
   public record Entry(Shard shard, List<String> candidates, String nextOwner) {

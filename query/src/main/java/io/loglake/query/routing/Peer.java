@@ -2,6 +2,7 @@ package io.loglake.query.routing;
 
 import io.loglake.core.table.Shard;
 import io.loglake.query.worker.WorkerLoad;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,7 +41,8 @@ final class Peer {
   private static final double TASK_SAMPLE_WEIGHT = 0.125;
 
   private final LongSupplier clock;
-  private final Map<Long, Set<Long>> warmStandbyIdsByTable = new ConcurrentHashMap<>();
+  private final Map<Long, ReadyShards> readyShardsByTable = new ConcurrentHashMap<>();
+  private final Map<Long, Long> refreshNanosByTable = new HashMap<>();
   private WorkerLoad load = WorkerLoad.IDLE;
   private long loadNanos;
   private long suspicionEndNanos;
@@ -53,7 +55,11 @@ final class Peer {
   private boolean hasRoundTrips;
   private boolean isDegraded;
   private long degradedSinceNanos;
-  private volatile long overloadNanos;
+
+  /** Whether the node has been down or unreachable, and so may have lost its cache. */
+  private volatile boolean hasBeenAbsent;
+
+  private record ReadyShards(Set<Long> shardIds, long reportNanos) {}
 
   Peer(LongSupplier clock) {
     this.clock = clock;
@@ -67,8 +73,14 @@ final class Peer {
     loadNanos = clock.getAsLong();
   }
 
-  void recordWarmStandbys(long tableId, Set<Long> shardIds) {
-    warmStandbyIdsByTable.put(tableId, shardIds);
+  void recordReadyShards(long tableId, Set<Long> shardIds) {
+    readyShardsByTable.put(tableId, new ReadyShards(shardIds, clock.getAsLong()));
+  }
+
+  /** Makes the node ready for no shard until it says so. */
+  void recordAbsence() {
+    hasBeenAbsent = true;
+    readyShardsByTable.clear();
   }
 
   synchronized void recordRoundTrip(boolean isDelayed) {
@@ -83,19 +95,9 @@ final class Peer {
 
   synchronized void recordFailure() {
     suspicionEndNanos = clock.getAsLong() + SUSPICION_NANOS;
+    recordAbsence();
     recordRoundTrip(true);
     markDegraded();
-  }
-
-  /** Is called by one thread, once per round. */
-  void recordOverload(boolean isOverloaded) {
-    long previousNanos = overloadNanos;
-    overloadNanos = isOverloaded ? previousNanos + WorkerMonitor.ROUND_INTERVAL.toNanos() : 0;
-  }
-
-  /** Returns for how long the backlog has been far above that of most nodes. */
-  long getOverloadNanos() {
-    return overloadNanos;
   }
 
   synchronized boolean hasRoundTrips() {
@@ -156,8 +158,26 @@ final class Peer {
         (load.backlogNanos() * Math.exp((loadNanos - clock.getAsLong()) / BACKLOG_DECAY_NANOS));
   }
 
-  boolean hasWarmStandby(long tableId, Shard shard) {
-    return warmStandbyIdsByTable.getOrDefault(tableId, Set.of()).contains(shard.getId());
+  /** Without a report, only an owner counts as ready. */
+  boolean isReady(long tableId, Shard shard, boolean isOwner) {
+    ReadyShards ready = readyShardsByTable.get(tableId);
+    return ready == null ? isOwner && !hasBeenAbsent : ready.shardIds.contains(shard.getId());
+  }
+
+  boolean hasCurrentReport(long tableId) {
+    ReadyShards ready = readyShardsByTable.get(tableId);
+    return ready != null && clock.getAsLong() - ready.reportNanos < MAX_SILENCE_NANOS;
+  }
+
+  /** Returns true at most once a second for a table. */
+  synchronized boolean tryStartRefresh(long tableId) {
+    long nowNanos = clock.getAsLong();
+    Long previousNanos = refreshNanosByTable.get(tableId);
+    if (previousNanos != null && nowNanos - previousNanos < MAX_SILENCE_NANOS) {
+      return false;
+    }
+    refreshNanosByTable.put(tableId, nowNanos);
+    return true;
   }
 
   synchronized boolean isSuspected() {

@@ -1,10 +1,11 @@
 package io.loglake.query.routing;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.AtomicDouble;
 import io.loglake.core.ErrorCode;
-import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
+import io.loglake.engine.value.RecordCodec;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.WorkerLoad;
 import io.loglake.rpc.RpcClient;
@@ -37,15 +38,21 @@ public final class WorkerMonitor {
   /** Each sample moves the estimate of the median by this factor toward itself. */
   private static final double MEDIAN_STEP = 1.05;
 
-  private static final long MIN_OVERLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** No table has this id. */
+  private static final long NO_TABLE_ID = 0;
 
   private final RpcClient rpc;
   private final LongSupplier clock;
   private final Map<String, Peer> peerById = new ConcurrentHashMap<>();
+
+  /** The nodes that have been down while this node was up. */
+  private final Set<String> absentNodeIds = ConcurrentHashMap.newKeySet();
+
   private final AtomicDouble medianRoundTripNanos = new AtomicDouble(1e6);
   private volatile double medianNanosPerRow = Double.POSITIVE_INFINITY;
 
   private volatile long maxBacklogNanos;
+  private Set<String> upNodeIds = Set.of();
 
   public WorkerMonitor(RpcClient rpc, LongSupplier clock) {
     this.rpc = rpc;
@@ -58,7 +65,7 @@ public final class WorkerMonitor {
     Peer peer = getPeer(nodeId);
     peer.recordLoad(response.load());
     peer.recordTaskDuration(response.durationNanos());
-    peer.recordWarmStandbys(tableId, response.warmStandbyIds());
+    peer.recordReadyShards(tableId, response.readyShardIds());
     recordRoundTrip(peer, latencyNanos - response.durationNanos());
   }
 
@@ -118,27 +125,43 @@ public final class WorkerMonitor {
   public void pingPeer(NodeInfo node) {
     Peer peer = getPeer(node.nodeId());
     if (peer.tryStartPing()) {
-      long startNanos = clock.getAsLong();
-      var _ =
-          rpc.call(
-                  node.rpcAddress(),
-                  Protocol.PING,
-                  new byte[0],
-                  Duration.ofNanos(getMaxRoundTripNanos()))
-              .whenComplete(
-                  (reply, failure) -> {
-                    recordRoundTrip(
-                        peer, failure == null ? clock.getAsLong() - startNanos : Long.MAX_VALUE);
-                    if (failure == null) {
-                      peer.recordLoad(Json.decode(reply, WorkerLoad.class));
-                    }
-                  });
+      sendPing(node, peer, NO_TABLE_ID);
     }
+  }
+
+  /** Asks a node that has lately answered no task of a table for its ready shards and its load. */
+  void refreshReport(NodeInfo node, long tableId) {
+    Peer peer = getPeer(node.nodeId());
+    if (!peer.hasCurrentReport(tableId) && peer.tryStartRefresh(tableId)) {
+      sendPing(node, peer, tableId);
+    }
+  }
+
+  private void sendPing(NodeInfo node, Peer peer, long tableId) {
+    long startNanos = clock.getAsLong();
+    var _ =
+        rpc.call(
+                node.rpcAddress(),
+                Protocol.PING,
+                RecordCodec.encode(new Protocol.PingRequest(tableId)),
+                Duration.ofNanos(getMaxRoundTripNanos()))
+            .whenComplete(
+                (reply, failure) -> {
+                  recordRoundTrip(
+                      peer, failure == null ? clock.getAsLong() - startNanos : Long.MAX_VALUE);
+                  if (failure == null) {
+                    var response = RecordCodec.decode(reply, Protocol.PingResponse.class);
+                    peer.recordLoad(response.load());
+                    peer.recordReadyShards(tableId, response.readyShardIds());
+                  }
+                });
   }
 
   /** Updates the usual speed, and pings the unhealthy nodes to notice when they recover. */
   public void runRound(Map<String, NodeInfo> workerById) {
-    peerById.keySet().retainAll(workerById.keySet());
+    absentNodeIds.addAll(Sets.difference(upNodeIds, workerById.keySet()));
+    upNodeIds = workerById.keySet();
+    peerById.keySet().retainAll(upNodeIds);
     discardLocalDelays();
     double[] speeds =
         peerById.values().stream()
@@ -149,7 +172,12 @@ public final class WorkerMonitor {
     medianNanosPerRow =
         speeds.length == 0 ? Double.POSITIVE_INFINITY : speeds[(speeds.length - 1) / 2];
 
-    compareBacklogs();
+    maxBacklogNanos =
+        peerById.values().stream()
+            .filter(peer -> peer.getLoad().nanosPerRow() > 0 && !isFaulty(peer))
+            .mapToLong(Peer::estimateBacklogNanos)
+            .max()
+            .orElse(0);
     peerById.forEach(
         (nodeId, peer) -> {
           NodeInfo node = workerById.get(nodeId);
@@ -160,7 +188,15 @@ public final class WorkerMonitor {
   }
 
   Peer getPeer(String nodeId) {
-    return peerById.computeIfAbsent(nodeId, _ -> new Peer(clock));
+    return peerById.computeIfAbsent(nodeId, this::createPeer);
+  }
+
+  private Peer createPeer(String nodeId) {
+    Peer peer = new Peer(clock);
+    if (absentNodeIds.contains(nodeId)) {
+      peer.recordAbsence();
+    }
+    return peer;
   }
 
   /**
@@ -175,35 +211,12 @@ public final class WorkerMonitor {
     }
   }
 
-  private void compareBacklogs() {
-    long[] backlogs =
-        peerById.values().stream()
-            .filter(peer -> peer.getLoad().nanosPerRow() > 0 && !isFaulty(peer))
-            .mapToLong(Peer::estimateBacklogNanos)
-            .sorted()
-            .toArray();
-    maxBacklogNanos = backlogs.length == 0 ? 0 : backlogs[backlogs.length - 1];
-    long medianNanos = backlogs.length == 0 ? 0 : backlogs[(backlogs.length - 1) / 2];
-    // A loading node releases the waiting scans in bursts, which makes others look overloaded.
-    boolean isSettled = peerById.values().stream().noneMatch(peer -> peer.getLoad().isLoading());
-    peerById
-        .values()
-        .forEach(
-            peer ->
-                peer.recordOverload(
-                    isSettled && isFarLonger(peer.estimateBacklogNanos(), medianNanos)));
-  }
-
-  static boolean isFarLonger(long backlogNanos, long otherBacklogNanos) {
-    return backlogNanos > 2 * otherBacklogNanos + MIN_OVERLOAD_NANOS;
-  }
-
   /** Returns the longest backlog of a node that is not faulty, which every scan waits for. */
   long getMaxBacklogNanos() {
     return maxBacklogNanos;
   }
 
-  /** Returns whether a node is worth replacing by one that must load its shards first. */
+  /** Returns whether a node is unhealthy for a cause that is unlikely to pass at once. */
   boolean isFaulty(Peer peer) {
     return isSlow(peer) || peer.isPersistentlyDegraded();
   }

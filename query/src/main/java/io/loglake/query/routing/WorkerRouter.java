@@ -5,9 +5,11 @@ import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.Shard;
 import io.loglake.query.layout.LayoutReader;
 import io.loglake.query.layout.ShardLayout;
+import io.loglake.query.worker.ShardState;
 import io.loglake.rpc.RpcMethod;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,10 +34,8 @@ public final class WorkerRouter {
    */
   private static final double FULL_DIVERSION_SHARE = 0.2;
 
-  /** The shards of an overloaded node go to cold candidates one by one, between these times. */
-  private static final double FIRST_MOVE_NANOS = 8e9;
-
-  private static final double LAST_MOVE_NANOS = 56e9;
+  /** Below this difference of backlogs, it does not matter whether a further node is ready. */
+  private static final long MIN_REFRESH_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** Exceeds the ratio of backlogs that diversion leaves, so a steady load has no hedges. */
   private static final double MIN_HEDGE_BACKLOG_RATIO = 1.6;
@@ -65,17 +65,28 @@ public final class WorkerRouter {
     return monitor.callNode(() -> findWorkerId(address), address, method, request, timeout);
   }
 
-  /** Returns the first healthy candidate, else another node, or null if all are excluded. */
-  public @Nullable NodeInfo selectLookupNode(ShardLayout.Entry entry, Set<String> excludedNodeIds) {
-    List<NodeInfo> candidates = listCandidates(entry, excludedNodeIds);
-    return candidates.isEmpty()
-        ? selectFallback(entry, excludedNodeIds)
-        : preferHealthy(candidates).getFirst();
+  /**
+   * Returns the first healthy candidate, a ready one if possible, else another node, or null if all
+   * are excluded.
+   */
+  public @Nullable NodeInfo selectLookupNode(
+      long tableId, ShardLayout.Entry entry, Set<String> excludedNodeIds) {
+    List<NodeInfo> candidates = preferHealthy(listCandidates(entry, excludedNodeIds));
+    for (NodeInfo node : candidates) {
+      if (isReady(node, tableId, entry)) {
+        return node;
+      }
+      if (node.nodeId().equals(entry.owner())) {
+        monitor.refreshReport(node, tableId);
+      }
+    }
+    return candidates.isEmpty() ? selectFallback(entry, excludedNodeIds) : candidates.getFirst();
   }
 
   /**
-   * Returns the first usable candidate, or a later one that is better connected or has a shorter
-   * backlog, else another node, or null if all are excluded.
+   * Returns the ready candidate that is expected to start the scan first. One that must load the
+   * shard is selected only if none is ready, or to replace a node that does not respond. Without a
+   * candidate, returns another node, or null if all are excluded.
    */
   public @Nullable NodeInfo selectScanNode(
       long tableId, ShardLayout.Entry entry, Set<String> excludedNodeIds) {
@@ -93,19 +104,51 @@ public final class WorkerRouter {
                 ? new Candidate(node, getPeer(node))
                 : null;
     return entry -> {
+      List<Candidate> coldCandidates = new ArrayList<>();
       Candidate selected = null;
       for (String nodeId : entry.candidates()) {
         Candidate candidate = candidateById.computeIfAbsent(nodeId, readCandidate);
-        if (selected == null
-            || (candidate != null
-                && shouldDivert(entry.shard(), selected, candidate)
-                && (isWarm(candidate.node, tableId, entry)
-                    || justifiesLoad(entry.shard(), selected.peer, candidate.peer)))) {
+        if (candidate == null) {
+          continue;
+        }
+        if (!candidate.peer.isReady(tableId, entry.shard(), nodeId.equals(entry.owner()))) {
+          coldCandidates.add(candidate);
+        } else if (selected == null || shouldDivert(entry.shard(), selected, candidate)) {
           selected = candidate;
+        }
+      }
+      boolean isSelectedReady = selected != null;
+      for (Candidate candidate : coldCandidates) {
+        if (selected == null || justifiesLoad(selected, isSelectedReady, candidate)) {
+          isSelectedReady = false;
+          selected = candidate;
+        } else if (candidate.node.nodeId().equals(entry.owner())
+            || candidate.node.nodeId().equals(entry.nextOwner())
+            || selected.backlogNanos - candidate.backlogNanos > MIN_REFRESH_BACKLOG_NANOS) {
+          // A node that gets no task sends no reply that could say when it is ready.
+          monitor.refreshReport(candidate.node, tableId);
         }
       }
       return selected == null ? selectFallback(entry, excludedNodeIds) : selected.node;
     };
+  }
+
+  /** Returns the state of the other candidates of a shard of this node. Does not block. */
+  public ShardState.Others inspectOtherCandidates(long tableId, ShardLayout.Entry entry) {
+    boolean hasHealthyNode = false;
+    long minBacklogNanos = Long.MAX_VALUE;
+    for (NodeInfo node : listCandidates(entry, Set.of(self.nodeId()))) {
+      Peer peer = getPeer(node);
+      monitor.refreshReport(node, tableId);
+      if (isReady(node, tableId, entry)) {
+        hasHealthyNode |= !monitor.isFaulty(peer);
+        minBacklogNanos =
+            Math.min(minBacklogNanos, peer.getLoad().hasQueue() ? peer.estimateBacklogNanos() : 0);
+      }
+    }
+    return minBacklogNanos == Long.MAX_VALUE
+        ? ShardState.Others.NONE
+        : new ShardState.Others(hasHealthyNode, minBacklogNanos);
   }
 
   /** Returns the candidate that should also get a scan that is late on {@code lateNode}, if any. */
@@ -118,11 +161,7 @@ public final class WorkerRouter {
     Peer source = getPeer(lateNode);
     return listCandidates(entry, excludedNodeIds).stream()
         .filter(node -> monitor.isHealthy(node.nodeId()))
-        .filter(
-            node ->
-                isWarm(node, tableId, entry)
-                    || (monitor.isFaulty(source)
-                        && justifiesLoad(entry.shard(), source, getPeer(node))))
+        .filter(node -> isReady(node, tableId, entry))
         .filter(
             node ->
                 !monitor.isHealthy(lateNode.nodeId())
@@ -136,7 +175,7 @@ public final class WorkerRouter {
         .or(
             () ->
                 source.getLoad().isStalled() || source.isPersistentlyDegraded()
-                    ? Optional.ofNullable(selectLookupNode(entry, excludedNodeIds))
+                    ? Optional.ofNullable(selectLookupNode(tableId, entry, excludedNodeIds))
                         .filter(node -> monitor.isHealthy(node.nodeId()))
                     : Optional.empty())
         .orElse(null);
@@ -226,21 +265,20 @@ public final class WorkerRouter {
     return (HashCommon.murmurHash3(shard.getId()) & 0xFFFF) / 65_536.0;
   }
 
-  /** Returns whether {@code target} should load {@code shard} to relieve {@code source}. */
-  private boolean justifiesLoad(Shard shard, Peer source, Peer target) {
-    boolean canHelp = target.getLoad().acceptsColdShards() && !source.getLoad().isLoading();
-    if (monitor.isFaulty(target) || !(canHelp || source.isPersistentlyDegraded())) {
-      return false;
-    }
-    return monitor.isFaulty(source)
-        || (WorkerMonitor.isFarLonger(source.estimateBacklogNanos(), target.estimateBacklogNanos())
-            && source.getOverloadNanos()
-                > FIRST_MOVE_NANOS + computeFraction(shard) * (LAST_MOVE_NANOS - FIRST_MOVE_NANOS));
+  /**
+   * Returns whether scans should wait for loads on {@code target}. A slow source is no reason: the
+   * loads would make the target look slow in turn. Nor is one that stalls on its own first loads.
+   */
+  private boolean justifiesLoad(Candidate source, boolean isSourceReady, Candidate target) {
+    return source.isUnresponsive
+        && !target.isUnresponsive
+        && !monitor.isFaulty(target.peer)
+        && (source.peer.isPersistentlyDegraded()
+            || (isSourceReady && source.peer.getLoad().isStalled()));
   }
 
-  private boolean isWarm(NodeInfo node, long tableId, ShardLayout.Entry entry) {
-    return node.nodeId().equals(entry.owner())
-        || getPeer(node).hasWarmStandby(tableId, entry.shard());
+  private boolean isReady(NodeInfo node, long tableId, ShardLayout.Entry entry) {
+    return getPeer(node).isReady(tableId, entry.shard(), node.nodeId().equals(entry.owner()));
   }
 
   private boolean isUsable(String nodeId, Set<String> excludedNodeIds) {

@@ -1,9 +1,9 @@
 package io.loglake.query.worker;
 
 /**
- * The time in which a node loads shards that scans wait for, and then builds their indexes. Its
- * backlog says nothing about its speed meanwhile. One thread updates it once a second, and any
- * thread reads it.
+ * The time in which a node loads shards that scans wait for, and then builds their indexes. The
+ * costs of its tasks say nothing about their queries meanwhile. One thread updates it once a
+ * second, and any thread reads it.
  */
 final class LoadingPhase {
   /** The rounds after the last load in which the node works off its queue. */

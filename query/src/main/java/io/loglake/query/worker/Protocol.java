@@ -53,9 +53,10 @@ public final class Protocol {
   public static final RpcMethod TAKE_LOAD = new RpcMethod("query.take_load.v2", false).withRelay();
 
   /**
-   * Measures the round trip, and keeps a connection in use. The reply is a JSON {@link WorkerLoad}.
+   * A {@link PingRequest}, whose reply is a {@link PingResponse}. It also measures the round trip,
+   * and keeps a connection in use.
    */
-  public static final RpcMethod PING = new RpcMethod("query.ping.v2", false);
+  public static final RpcMethod PING = new RpcMethod("query.ping.v3", false);
 
   private static final long PLAN_BYTES_PER_ENCODED_BYTE = 8;
 
@@ -156,8 +157,8 @@ public final class Protocol {
    * The reply to {@link #RUN_TASK}. Without {@code failure}, the frames are a {@link TaskOutput}
    * whose other rows are in {@code outputs}.
    *
-   * @param warmStandbyIds the {@link Shard#getId ids} of the standby shards that the node has in
-   *     memory
+   * @param readyShardIds the {@link Shard#getId ids} of the table's shards that the node can scan
+   *     without a load
    * @param durationNanos the time from the arrival of the request to this reply
    * @param times those of the task until its output was readable; zero from a combiner
    * @param group present in the reply of a combiner
@@ -167,7 +168,7 @@ public final class Protocol {
       List<OutputLocation> outputs,
       List<Long> counts,
       WorkerLoad load,
-      Set<Long> warmStandbyIds,
+      Set<Long> readyShardIds,
       long durationNanos,
       TaskTimes times,
       @Nullable GroupReport group) {}
@@ -177,6 +178,12 @@ public final class Protocol {
    * @param holderAddresses the workers that may hold outputs, those of failed tasks too
    */
   public record GroupReport(List<TaskTrace> tasks, Set<String> holderAddresses) {}
+
+  /** Asks for a worker's load, and its ready shards of one table. */
+  public record PingRequest(long tableId) {}
+
+  /** See {@link TaskResponse}. */
+  public record PingResponse(WorkerLoad load, Set<Long> readyShardIds) {}
 
   /** An error of the task itself; a failed call instead means that the worker is unreachable. */
   public record Failure(ErrorCode errorCode, String message) {}

@@ -119,7 +119,7 @@ final class SchedulingPolicy {
     return limitedScanCount.get();
   }
 
-  WorkerLoad measureLoad(boolean hasCacheCapacity) {
+  WorkerLoad measureLoad() {
     long rowCount = queuedRowCount.get();
     double nanosPerRow = Math.max(costs.getBusyNanosPerRow(), starvation.getStarvedNanosPerRow());
     boolean hasProgress = clock.getAsLong() - lastProgressNanos < STALL_NANOS;
@@ -127,9 +127,7 @@ final class SchedulingPolicy {
         Math.round(Math.min(MAX_BACKLOG_NANOS, rowCount * nanosPerRow / coreCount)),
         hasProgress && costs.hasEnoughSamples() ? nanosPerRow : 0,
         getTaskCount() > coreCount,
-        rowCount > 0 && !hasProgress,
-        hasCacheCapacity && costs.hasEnoughSamples(),
-        isLoading.getAsBoolean());
+        rowCount > 0 && !hasProgress);
   }
 
   /**

@@ -1,30 +1,26 @@
 package io.loglake.query.worker;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSnapshot;
+import io.loglake.query.layout.ShardLayout;
 import io.loglake.scan.ScanService;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
-/** Tells a node's cache which shards to keep warm. One thread updates it. */
+/**
+ * Tells a node's cache which shards to keep warm, and its peers which shards it is ready to scan.
+ * One thread updates it once a second.
+ */
 public final class ShardOwnership {
-  /** A shard of another owner is in use for this long after a scan. */
-  private static final Duration WARM_AFTER_SCAN = Duration.ofSeconds(15);
-
-  /** A cache that has been loading for this many updates takes no further shards. */
-  private static final int MAX_LOADING_ROUND_COUNT = 30;
-
-  /** Fewer scans, as from a coordinator with outdated node states, do not start a prefetch. */
-  private static final int MIN_SCAN_COUNT_IN_USE = 16;
+  private static final double SCAN_COUNT_DECAY = 0.9;
+  private static final double MIN_SCAN_COUNT = 0.5;
 
   /** A node that has finished this many scans since the last update is busy. */
   private static final int MIN_BUSY_SCAN_COUNT = 10;
@@ -33,34 +29,31 @@ public final class ShardOwnership {
   private static final int MIN_BUSY_SLOWDOWN = 4;
 
   private final AtomicInteger scanCount = new AtomicInteger();
+  private final String nodeId;
   private final ScanService scans;
   private final boolean allowsWarmStandbys;
-  private final Map<Long, WarmStandbys> standbysByTable = new ConcurrentHashMap<>();
+  private final Map<Long, TableShards> shardsByTable = new ConcurrentHashMap<>();
 
-  private final Map<Long, List<Shard>> prefetchedByTable = new HashMap<>();
-  private final Map<Long, Set<Shard>> ownedShardsByTable = new ConcurrentHashMap<>();
-  private final Map<SharedScans.TableShard, Long> scanCountByShard =
-      Caffeine.newBuilder()
-          .expireAfterWrite(WARM_AFTER_SCAN)
-          .executor(Runnable::run)
-          .<SharedScans.TableShard, Long>build()
-          .asMap();
-
-  private int loadingRoundCount = MAX_LOADING_ROUND_COUNT;
-  private volatile boolean hasCacheCapacity;
   private final LoadingPhase loadingPhase = new LoadingPhase();
 
-  public ShardOwnership(ScanService scans, boolean allowsWarmStandbys) {
+  private static final class TableShards {
+    final Map<Shard, Double> scanCountByShard = new ConcurrentHashMap<>();
+    final WarmStandbys standbys = new WarmStandbys();
+    final ReadyShards readyShards = new ReadyShards();
+    List<Shard> prefetched = List.of();
+  }
+
+  public ShardOwnership(String nodeId, ScanService scans, boolean allowsWarmStandbys) {
+    this.nodeId = nodeId;
     this.scans = scans;
     this.allowsWarmStandbys = allowsWarmStandbys;
   }
 
-  /**
-   * The shards of {@code table} that its layout gives this node; {@code standby} by preference.
-   * {@code candidateShards} are all for which it is a candidate.
-   */
+  /** {@code inspectOthers} may ping the other candidates of an entry, and must not block. */
   public record Assignment(
-      TableSnapshot table, List<Shard> owned, List<Shard> standby, List<Shard> candidateShards) {
+      TableSnapshot table,
+      ShardLayout layout,
+      Function<ShardLayout.Entry, ShardState.Others> inspectOthers) {
     long getTableId() {
       return table.getDefinition().tableId();
     }
@@ -70,89 +63,107 @@ public final class ShardOwnership {
    * Publishes the assignments of all tables. {@code slowdown} is the factor by which loads of
    * standby shards yield to scans.
    */
-  public void publishShards(List<Assignment> assignments, int slowdown) {
+  public void publishShards(List<Assignment> assignments, WorkerLoad load, int slowdown) {
     scans.setBackgroundSlowdown(slowdown);
     int minSlowdown = scanCount.getAndSet(0) >= MIN_BUSY_SCAN_COUNT ? MIN_BUSY_SLOWDOWN : 1;
-    standbysByTable
+    shardsByTable
         .keySet()
         .retainAll(assignments.stream().map(Assignment::getTableId).collect(Collectors.toSet()));
-
-    prefetchedByTable.keySet().retainAll(standbysByTable.keySet());
-    ownedShardsByTable.keySet().retainAll(standbysByTable.keySet());
     Map<Long, DoubleSummaryStatistics> sharesByTable = scans.measureShardMemoryShares();
     double memoryShare =
         sharesByTable.values().stream().mapToDouble(DoubleSummaryStatistics::getSum).sum();
     boolean isWarm = scans.isWarm();
-    loadingRoundCount = isWarm && memoryShare > 0 ? 0 : loadingRoundCount + 1;
-    hasCacheCapacity = memoryShare <= 1 && loadingRoundCount < MAX_LOADING_ROUND_COUNT;
-    loadingPhase.advanceRound(loadingRoundCount == 0, memoryShare == 0);
+    loadingPhase.advanceRound(isWarm && memoryShare > 0, memoryShare == 0);
     for (Assignment assignment : assignments) {
+      TableShards shards =
+          shardsByTable.computeIfAbsent(assignment.getTableId(), _ -> new TableShards());
+      shards.scanCountByShard.replaceAll((_, count) -> SCAN_COUNT_DECAY * count);
+      shards.scanCountByShard.values().removeIf(count -> count < MIN_SCAN_COUNT);
       double shardShare =
           sharesByTable
               .getOrDefault(assignment.getTableId(), new DoubleSummaryStatistics())
               .getAverage();
-      ownedShardsByTable.put(assignment.getTableId(), Set.copyOf(assignment.owned));
-      List<Shard> shardsInUse = listShardsInUse(assignment);
-      List<Shard> warmStandbys =
-          standbysByTable
-              .computeIfAbsent(assignment.getTableId(), _ -> new WarmStandbys())
-              .updateShards(
-                  listCandidates(assignment),
-                  shardsInUse,
-                  new WarmStandbys.CacheState(isWarm, memoryShare, shardShare),
-                  Math.max(minSlowdown, slowdown));
-      List<Shard> prefetched =
-          Stream.concat(assignment.owned.stream(), warmStandbys.stream()).toList();
-
-      List<Shard> previous = prefetchedByTable.put(assignment.getTableId(), prefetched);
-      if (previous != null
-          && !(previous.containsAll(assignment.owned) && previous.containsAll(shardsInUse))) {
-        loadingPhase.recordNewShards();
+      if (shardShare == 0) {
+        // Nothing of the table is cached, or none of its columns is in use any longer.
+        shards.scanCountByShard.clear();
+        shards.readyShards.clear();
       }
-      scans.setOwnedShards(assignment.table, prefetched, assignment.standby);
+      updateTable(
+          assignment,
+          shards,
+          new WarmStandbys.NodeState(
+              isWarm,
+              memoryShare,
+              shardShare,
+              load.backlogNanos(),
+              shards.scanCountByShard.values().stream().reduce(0.0, Math::max)),
+          load,
+          Math.max(minSlowdown, slowdown));
     }
   }
 
-  private List<Shard> listShardsInUse(Assignment assignment) {
-    return assignment.candidateShards.stream()
-        .filter(
-            shard ->
-                !assignment.owned.contains(shard)
-                    && scanCountByShard.getOrDefault(
-                            new SharedScans.TableShard(assignment.getTableId(), shard), 0L)
-                        >= MIN_SCAN_COUNT_IN_USE)
-        .toList();
+  private void updateTable(
+      Assignment assignment,
+      TableShards shards,
+      WarmStandbys.NodeState node,
+      WorkerLoad load,
+      int slowdown) {
+    // A table that no query reads causes no pings.
+    boolean isActive =
+        node.maxScanCount() > 0
+            || (node.shardShare() > 0
+                && !shards.prefetched.stream().allMatch(shards.readyShards::contains));
+    List<ShardState> prefetched = new ArrayList<>();
+    List<ShardState> candidates = new ArrayList<>();
+    for (ShardLayout.Entry entry : assignment.layout.entries()) {
+      boolean isOwned = entry.owner().equals(nodeId) || entry.nextOwner().equals(nodeId);
+      if (isOwned || entry.candidates().contains(nodeId)) {
+        (isOwned ? prefetched : candidates)
+            .add(
+                new ShardState(
+                    entry.shard(),
+                    shards.scanCountByShard.getOrDefault(entry.shard(), 0.0),
+                    isActive ? assignment.inspectOthers.apply(entry) : ShardState.Others.NONE));
+      }
+    }
+    Set<Shard> previous = Set.copyOf(shards.prefetched);
+    if (!previous.isEmpty()
+        && !prefetched.stream().allMatch(state -> previous.contains(state.shard()))) {
+      loadingPhase.recordNewShards();
+    }
+    List<Shard> standbys = WarmStandbys.listCandidates(assignment.layout.entries(), nodeId);
+    prefetched.addAll(
+        shards.standbys.updateShards(
+            candidates,
+            allowsWarmStandbys ? standbys : List.of(),
+            shards.readyShards::contains,
+            node,
+            slowdown));
+    if (prefetched.stream()
+        .anyMatch(state -> state.isServed() && !previous.contains(state.shard()))) {
+      loadingPhase.recordNewShards();
+    }
+    shards.readyShards.updateShards(prefetched, scans.listWarmShards(assignment.table), load);
+    shards.prefetched = prefetched.stream().map(ShardState::shard).toList();
+    scans.setOwnedShards(assignment.table, shards.prefetched, standbys);
   }
 
-  private List<Shard> listCandidates(Assignment assignment) {
-    return assignment.standby.stream()
-        .filter(shard -> allowsWarmStandbys && !assignment.owned.contains(shard))
-        .toList();
-  }
-
-  /** Returns whether the shards that this node prefetches were lately loaded and fit its memory. */
-  boolean hasCacheCapacity() {
-    return hasCacheCapacity;
-  }
-
-  /** See {@link WorkerLoad#isLoading}. */
+  /** See {@link LoadingPhase}. */
   boolean isLoading() {
     return loadingPhase.isActive();
   }
 
-  void recordScan(long tableId, List<Shard> shards) {
+  void recordScan(long tableId, List<Shard> scannedShards) {
     scanCount.incrementAndGet();
-    Set<Shard> ownedShards = ownedShardsByTable.getOrDefault(tableId, Set.of());
-    for (Shard shard : shards) {
-      if (!ownedShards.contains(shard)) {
-        scanCountByShard.merge(new SharedScans.TableShard(tableId, shard), 1L, Long::sum);
-      }
+    TableShards shards = shardsByTable.get(tableId);
+    if (shards != null) {
+      scannedShards.forEach(shard -> shards.scanCountByShard.merge(shard, 1.0, Double::sum));
     }
   }
 
-  /** Returns the ids of the shards of other owners that this node has in memory. */
-  Set<Long> getWarmStandbyIds(long tableId) {
-    WarmStandbys standbys = standbysByTable.get(tableId);
-    return standbys == null ? Set.of() : standbys.getLoadedShardIds();
+  /** Returns the ids of the shards that this node can scan without a load. */
+  Set<Long> getReadyShardIds(long tableId) {
+    TableShards shards = shardsByTable.get(tableId);
+    return shards == null ? Set.of() : shards.readyShards.getShardIds();
   }
 }

@@ -4,43 +4,101 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.MultimapBuilder;
 import io.loglake.core.table.Shard;
 import io.loglake.query.layout.ShardLayout;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Selects the standby shards of one table that a node keeps in memory like its own, so that they
- * can take tasks from a slow owner. One thread updates it, and any thread reads it.
+ * Selects the shards of other owners, of one table, that a node keeps in memory like its own: those
+ * whose scans wait longer where they run now, and in spare memory its standby shards. One thread
+ * updates it once a second. See journal/design/late-binding.md.
  */
 public final class WarmStandbys {
   /**
-   * A shard is added if all shards would then fill at most this share of the cache's memory. The
-   * rest is for later indexes and for the output of compaction.
+   * A standby shard is added if all shards would then fill at most this share of the cache's
+   * memory. The rest is for later indexes and for the output of compaction.
    */
   private static final double MAX_SHARE_TO_ADD = 0.75;
 
-  private static final double MAX_SHARE_TO_KEEP = 0.85;
+  private static final double MAX_SHARE_TO_KEEP_UNUSED = 0.85;
+  private static final double MAX_SHARE_TO_ADD_NEEDED = 0.92;
 
-  /** Above this share, shards in use evict each other, so none is reported as warm. */
-  private static final double MAX_SHARE_TO_OFFER = 1.15;
+  /** Backlogs within this ratio and difference are those that routing leaves between two nodes. */
+  private static final double BALANCED_BACKLOG_RATIO = 1.25;
 
-  private final List<Shard> shards = new ArrayList<>();
-  private volatile Set<Long> loadedShardIds = Set.of();
+  private static final double BALANCED_BACKLOG_NANOS = 100e6;
 
-  /** The updates since the last addition in which a shard could have been added. */
+  /**
+   * A load is worth its cost once the excess backlog of consecutive rounds adds up to this, times a
+   * random 1 to 4, so that the candidates of a node's shards do not all load at once.
+   */
+  private static final double MIN_SUMMED_EXCESS_NANOS = 3e9;
+
+  /** Below this share of the scans of the busiest shard, routing only evens out fluctuations. */
+  private static final double MIN_USED_SCAN_SHARE = 0.25;
+
+  /** A node with many shards has many cores, and loads several needed ones at a time. */
+  private static final int CANDIDATES_PER_LOAD = 40;
+
+  /** Every kept shard costs its part of each new file. */
+  private static final int MAX_UNUSED_ROUND_COUNT = 60;
+
+  private final Map<Shard, Demand> demandByShard = new LinkedHashMap<>();
+
+  /** The updates since the last addition in which a standby shard could have been added. */
   private int idleRoundCount;
 
   /**
-   * The state of a node's cache.
+   * The state of a node.
    *
    * @param isWarm whether all shards that it was asked to keep warm are loaded
-   * @param memoryShare the share of its memory that those shards fill, for all tables
+   * @param memoryShare the share of its cache's memory that those shards fill, for all tables
    * @param shardShare the mean share of one of them, for this table
+   * @param maxScanCount the {@link ShardState#scanCount} of its busiest shard of this table
    */
-  public record CacheState(boolean isWarm, double memoryShare, double shardShare) {}
+  record NodeState(
+      boolean isWarm,
+      double memoryShare,
+      double shardShare,
+      long backlogNanos,
+      double maxScanCount) {}
+
+  private static final class Demand {
+    final double minSummedExcessNanos =
+        MIN_SUMMED_EXCESS_NANOS * ThreadLocalRandom.current().nextDouble(1, 4);
+    ShardState state;
+    double excessNanos;
+    double summedExcessNanos;
+    int unusedRoundCount;
+    boolean isKept;
+
+    Demand(ShardState state) {
+      this.state = state;
+    }
+
+    void advanceRound(ShardState newState, NodeState node) {
+      state = newState;
+      excessNanos =
+          state.others().backlogNanos()
+              - BALANCED_BACKLOG_RATIO * node.backlogNanos
+              - BALANCED_BACKLOG_NANOS;
+      summedExcessNanos = excessNanos > 0 ? summedExcessNanos + excessNanos : 0;
+      boolean isUsed =
+          state.scanCount() > Math.max(1, MIN_USED_SCAN_SHARE * node.maxScanCount)
+              || (state.isServed() && !state.others().hasHealthyNode());
+      unusedRoundCount = isUsed || isNeeded() ? 0 : unusedRoundCount + 1;
+    }
+
+    boolean isNeeded() {
+      return summedExcessNanos > minSummedExcessNanos;
+    }
+  }
 
   /**
    * Returns the shards whose standby is {@code nodeId}, taking their owners in turn, so that every
@@ -58,41 +116,86 @@ public final class WarmStandbys {
   }
 
   /**
-   * Adds or removes at most one of {@code candidates}, and returns the shards to keep warm. These
-   * include all of {@code shardsInUse}, which displace the others.
+   * Returns those of {@code candidates} to keep warm.
+   *
+   * @param standbys the candidates for spare memory, by preference
+   * @param isReady holds for a shard that the node offers already, as after it has lost its
+   *     ownership
+   * @param slowdown the rounds between two loads of {@code standbys}
    */
-  public List<Shard> updateShards(
-      List<Shard> candidates, List<Shard> shardsInUse, CacheState cache, int slowdown) {
-    shards.retainAll(candidates);
-    shards.removeAll(shardsInUse);
-    shards.addAll(0, shardsInUse);
-    if (cache.memoryShare() > MAX_SHARE_TO_KEEP && shards.size() > shardsInUse.size()) {
-      shards.removeLast();
+  List<ShardState> updateShards(
+      List<ShardState> candidates,
+      List<Shard> standbys,
+      Predicate<Shard> isReady,
+      NodeState node,
+      int slowdown) {
+    demandByShard
+        .keySet()
+        .retainAll(candidates.stream().map(ShardState::shard).collect(Collectors.toSet()));
+    Set<Shard> standbySet = Set.copyOf(standbys);
+    for (ShardState state : candidates) {
+      Demand demand = demandByShard.computeIfAbsent(state.shard(), _ -> new Demand(state));
+      demand.advanceRound(state, node);
+      demand.isKept =
+          (demand.isKept
+                  || isReady.test(state.shard())
+                  || (state.isServed() && !state.others().hasHealthyNode()))
+              && (demand.unusedRoundCount < MAX_UNUSED_ROUND_COUNT
+                  || standbySet.contains(state.shard()));
     }
-    loadedShardIds =
-        shards.stream()
-            .filter(
-                shard ->
-                    cache.memoryShare() <= MAX_SHARE_TO_OFFER
-                        && (cache.isWarm()
-                            || shardsInUse.contains(shard)
-                            || loadedShardIds.contains(shard.getId())))
-            .map(Shard::getId)
-            .collect(Collectors.toUnmodifiableSet());
-    if (cache.isWarm()
-        && cache.shardShare() > 0
-        && cache.memoryShare() + cache.shardShare() <= MAX_SHARE_TO_ADD
-        && ++idleRoundCount >= slowdown) {
-      idleRoundCount = 0;
-      candidates.stream()
-          .filter(shard -> !shards.contains(shard))
-          .findFirst()
-          .ifPresent(shards::add);
+    List<Demand> needed =
+        demandByShard.values().stream()
+            .filter(demand -> !demand.isKept && demand.isNeeded() && node.isWarm)
+            .sorted(Comparator.comparingDouble(demand -> -demand.excessNanos))
+            .limit(Math.ceilDiv(candidates.size(), CANDIDATES_PER_LOAD))
+            .toList();
+    boolean lacksMemory = node.memoryShare > MAX_SHARE_TO_KEEP_UNUSED;
+    double memoryShare = node.memoryShare;
+    for (Demand demand : needed) {
+      memoryShare += node.shardShare;
+      boolean fits =
+          memoryShare <= (demand.state.others().hasHealthyNode() ? MAX_SHARE_TO_ADD_NEEDED : 1);
+      demand.isKept = fits && node.shardShare > 0;
+      lacksMemory |= !fits;
     }
-    return List.copyOf(shards);
+    if (lacksMemory) {
+      dropShard(node);
+    } else if (needed.isEmpty()) {
+      addStandby(standbys, node, slowdown);
+    }
+    return demandByShard.values().stream()
+        .filter(demand -> demand.isKept)
+        .map(demand -> demand.state)
+        .toList();
   }
 
-  Set<Long> getLoadedShardIds() {
-    return loadedShardIds;
+  /** Shards in use go too once they would evict each other, if another node can take them. */
+  private void dropShard(NodeState node) {
+    demandByShard.values().stream()
+        .filter(
+            demand ->
+                demand.isKept
+                    && (demand.unusedRoundCount > 0
+                        || (node.memoryShare > 1 && demand.state.others().hasHealthyNode())))
+        .min(
+            Comparator.<Demand>comparingDouble(demand -> Math.floor(demand.state.scanCount()))
+                .thenComparingDouble(demand -> demand.excessNanos))
+        .ifPresent(demand -> demand.isKept = false);
+  }
+
+  private void addStandby(List<Shard> standbys, NodeState node, int slowdown) {
+    if (node.isWarm
+        && node.shardShare > 0
+        && node.memoryShare + node.shardShare <= MAX_SHARE_TO_ADD
+        && ++idleRoundCount >= slowdown) {
+      idleRoundCount = 0;
+      for (Shard shard : standbys) {
+        Demand demand = demandByShard.get(shard);
+        if (demand != null && !demand.isKept) {
+          demand.isKept = true;
+          return;
+        }
+      }
+    }
   }
 }

@@ -10,6 +10,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.engine.memory.QueryContext.Counter;
+import io.loglake.engine.value.RecordCodec;
 import io.loglake.query.trace.TaskTimes;
 import io.loglake.query.worker.Protocol.TaskRequest;
 import io.loglake.query.worker.Protocol.TaskResponse;
@@ -117,8 +118,7 @@ public final class Worker implements AutoCloseable {
             "loglake.query.sharing.scans",
             resources.sharedScans(),
             shared -> shared.isSharing() ? 1 : 0);
-    server.registerHandler(
-        Protocol.PING, _ -> CompletableFuture.completedFuture(Json.encode(measureLoad())));
+    server.registerHandler(Protocol.PING, this::answerPing);
     server.registerCoalescingHandler(Protocol.RUN_TASK, this::runTask);
     server.registerHandler(
         Protocol.TAKE_LOAD,
@@ -182,10 +182,15 @@ public final class Worker implements AutoCloseable {
     return measureLoad().backlogNanos();
   }
 
-  private WorkerLoad measureLoad() {
-    return resources
-        .policy()
-        .measureLoad(ownership.hasCacheCapacity() && !resources.sharedScans().isSharing());
+  private CompletableFuture<byte[]> answerPing(byte[] message) {
+    long tableId = RecordCodec.decode(message, Protocol.PingRequest.class).tableId();
+    return CompletableFuture.completedFuture(
+        RecordCodec.encode(
+            new Protocol.PingResponse(measureLoad(), ownership.getReadyShardIds(tableId))));
+  }
+
+  public WorkerLoad measureLoad() {
+    return resources.policy().measureLoad();
   }
 
   public HeldOutputs getOutputs() {
@@ -268,7 +273,7 @@ public final class Worker implements AutoCloseable {
             output.locations(),
             account.getCounts(),
             measureLoad(),
-            ownership.getWarmStandbyIds(request.tableId()),
+            ownership.getReadyShardIds(request.tableId()),
             System.nanoTime() - arrivalNanos,
             times,
             group),
@@ -286,7 +291,7 @@ public final class Worker implements AutoCloseable {
             List.of(),
             account.getCounts(),
             measureLoad(),
-            ownership.getWarmStandbyIds(request.tableId()),
+            ownership.getReadyShardIds(request.tableId()),
             System.nanoTime() - arrivalNanos,
             TaskTimes.ZERO,
             null),

@@ -7,17 +7,8 @@ package io.loglake.query.worker;
  * @param nanosPerRow the time for which its recent scans held a core, or 0 if there were too few
  * @param hasQueue whether it has more tasks than cores
  * @param isStalled whether it has scans and none has run lately
- * @param acceptsColdShards whether it has begun to finish scans, and its own shards are loaded and
- *     fit its memory
- * @param isLoading whether its backlog is due to shards that it is loading, which another node
- *     would have to load too
  */
 public record WorkerLoad(
-    long backlogNanos,
-    double nanosPerRow,
-    boolean hasQueue,
-    boolean isStalled,
-    boolean acceptsColdShards,
-    boolean isLoading) {
-  public static final WorkerLoad IDLE = new WorkerLoad(0, 0, false, false, false, false);
+    long backlogNanos, double nanosPerRow, boolean hasQueue, boolean isStalled) {
+  public static final WorkerLoad IDLE = new WorkerLoad(0, 0, false, false);
 }

@@ -169,16 +169,17 @@ class LayoutMaintainerTest {
 
   @Test
   void replacesASingleNodeSoonerThanAZone() {
-    String third = getEntry().candidates().getLast();
+    String third = getEntry().candidates().get(2);
+    String fourth = getEntry().candidates().get(3);
     List.of(owner, third).forEach(nodeId -> setState(nodeId, NodeInfo.State.DOWN));
     runRounds(Duration.ofMinutes(10));
-    assertThat(getEntry().candidates()).containsExactly(standby, owner, third);
+    assertThat(getEntry().candidates()).containsExactly(standby, owner, third, fourth);
 
     setState(third, NodeInfo.State.UP);
     runRounds(Duration.ofMinutes(1));
     assertThat(getEntry().candidates()).contains(owner);
     runRounds(Duration.ofMinutes(2));
-    assertThat(getEntry().candidates()).hasSize(3).doesNotContain(owner);
+    assertThat(getEntry().candidates()).hasSize(4).doesNotContain(owner);
   }
 
   private ShardLayout.Entry getEntry() {

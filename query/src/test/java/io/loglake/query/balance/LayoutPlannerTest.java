@@ -151,7 +151,8 @@ class LayoutPlannerTest {
 
     for (Entry entry : layout.entries()) {
       int position = GroupPlanner.computePosition(entry.shard());
-      assertThat(entry.candidates())
+      assertThat(entry.candidates()).hasSize(4).doesNotHaveDuplicates();
+      assertThat(entry.candidates().subList(0, 3))
           .containsExactlyInAnyOrderElementsOf(
               blobRing.findGroup(position).selectNodeIds(position, 3, _ -> true));
       assertThat(layout.listGroups()).anyMatch(group -> group.containsAll(entry.candidates()));
@@ -163,6 +164,24 @@ class LayoutPlannerTest {
           .isLessThan(zones > 3 ? 1.3 : 1.2);
     }
     assertThat(planLayout(size, nodeCount, layout, Map.of())).isEqualTo(layout);
+  }
+
+  @Test
+  void scattersTheLastCandidatesOfEachNodesShards() {
+    ShardLayout layout =
+        planLayout(
+            new TableSize(3_000_000_000L, Map.of(), 250_000), 30, ShardLayout.INITIAL, Map.of());
+
+    assertThat(
+            layout.entries().stream()
+                .collect(
+                    Collectors.groupingBy(
+                        Entry::owner,
+                        Collectors.mapping(
+                            entry -> entry.candidates().getLast(), Collectors.toSet())))
+                .values())
+        .hasSize(30)
+        .allMatch(nodeIds -> nodeIds.size() >= 5);
   }
 
   @Test
@@ -200,7 +219,7 @@ class LayoutPlannerTest {
             .planLayout(ShardLayout.INITIAL, true, Map.of())
             .entries()) {
       int position = GroupPlanner.computePosition(entry.shard());
-      assertThat(entry.candidates())
+      assertThat(entry.candidates().subList(0, 3))
           .map(nodeId -> nodeId.replace("query", "blob"))
           .containsExactlyInAnyOrderElementsOf(
               blobRing.findGroup(position).selectNodeIds(position, 3, _ -> true));

@@ -2,19 +2,20 @@ package io.loglake.query.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.loglake.core.ErrorCode;
-import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.BucketRing;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Shard;
+import io.loglake.engine.value.RecordCodec;
 import io.loglake.query.layout.ShardLayout;
 import io.loglake.query.trace.TaskTimes;
 import io.loglake.query.worker.Protocol;
+import io.loglake.query.worker.ShardState;
 import io.loglake.query.worker.WorkerLoad;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,11 @@ class RoutingTest {
 
   private long nowNanos;
   private final Set<String> unreachableIds = new HashSet<>();
-  private final Set<String> loadingIds = new HashSet<>();
+  private final Set<String> stalledIds = new HashSet<>();
+
+  /** The nodes that report all shards as ready in their replies to pings. */
+  private final Set<String> readyNodeIds = new HashSet<>(Set.of("n0"));
+
   private final Set<String> pingedIds = new HashSet<>();
   private final WorkerMonitor monitor =
       new WorkerMonitor(
@@ -66,7 +71,10 @@ class RoutingTest {
             return unreachableIds.contains(address)
                 ? CompletableFuture.failedFuture(
                     new LogLakeException(ErrorCode.UNAVAILABLE, "timeout"))
-                : CompletableFuture.completedFuture(Json.encode(WorkerLoad.IDLE));
+                : CompletableFuture.completedFuture(
+                    RecordCodec.encode(
+                        new Protocol.PingResponse(
+                            WorkerLoad.IDLE, listReadyIds(readyNodeIds.contains(address)))));
           },
           () -> nowNanos);
   private final WorkerRouter router = new WorkerRouter(NODES.getFirst(), () -> NODES, monitor);
@@ -84,59 +92,93 @@ class RoutingTest {
   }
 
   @Test
-  void usesAColdStandbyAtOnceForASlowOwner() {
-    recordReply("n0", 2, 2, false, 0);
+  void leavesASlowOwnerOnceAStandbyIsReady() {
+    recordReply("n0", 2, 10, false, 0);
     recordReply("n1", 0, 1, false, 0);
     runRounds(1);
-    assertThat(countScans("n0")).isEqualTo(100);
-    assertThat(
-            router.selectHedgeNode(
-                TABLE_ID, ENTRIES.getFirst(), NODES.getFirst(), false, Set.of("n0")))
-        .isNull();
-
     recordReply("n0", 2, 10, false, 0);
-    assertThat(countScans("n1")).isEqualTo(100);
-    assertThat(
-            router.selectHedgeNode(
-                TABLE_ID, ENTRIES.getFirst(), NODES.getFirst(), false, Set.of("n0")))
-        .isEqualTo(NODES.get(1));
+    assertThat(countScans("n0")).isEqualTo(100);
+    assertThat(selectHedgeNode()).isNull();
     assertThat(selectLookupNodeId()).isEqualTo("n1");
     assertThat(router.preferHealthy(NODES)).isEqualTo(NODES.subList(1, NODES.size()));
+
+    recordReply("n1", 0, 1, true, 0);
+    assertThat(countScans("n1")).isEqualTo(100);
+    assertThat(selectHedgeNode()).isEqualTo(NODES.get(1));
   }
 
   @Test
-  void movesNoShardToAColdStandbyWhileAnyNodeIsLoading() {
-    loadingIds.add("n3");
+  void usesAColdStandbyAtOnceForAStalledOwner() {
+    stalledIds.add("n0");
+    recordReply("n0", 2, 1, false, 0);
+
+    assertThat(countScans("n1")).isEqualTo(100);
+    assertThat(selectHedgeNode()).isEqualTo(NODES.get(1));
+  }
+
+  @Test
+  void leavesAnOverloadedNodeOnlyOnceAnotherIsReady() {
     for (int second = 1; second <= 60; second++) {
       recordReply("n0", 5, 3, false, 0);
       recordReply("n1", 0.2, 1, false, 0);
-      recordReply("n3", 0.2, 1, false, 0);
       runRounds(5);
+      assertThat(countScans("n0")).isEqualTo(100);
     }
+
+    // n2 gets no task, so only a ping can tell.
+    readyNodeIds.add("n2");
+    runRounds(5);
+    countScans("n0");
+    assertThat(countScans("n2")).isEqualTo(100);
+  }
+
+  @Test
+  void givesAReturnedOwnerNoScanOrLookupUntilItIsReady() {
+    runRounds(1);
+    monitor.runRound(Maps.filterKeys(router.getWorkers(), nodeId -> !nodeId.equals("n0")));
+    readyNodeIds.clear();
+    for (int second = 1; second <= 60; second++) {
+      recordReply("n1", 5, 1, true, 0);
+      runRounds(5);
+      assertThat(countScans("n1")).isEqualTo(100);
+      assertThat(selectLookupNodeId()).isEqualTo("n1");
+    }
+
+    readyNodeIds.add("n0");
+    runRounds(5);
+    countScans("n0");
+    assertThat(countScans("n0")).isEqualTo(100);
+    assertThat(selectLookupNodeId()).isEqualTo("n0");
+  }
+
+  @Test
+  void loadsAShardOnlyOnItsOwnerWhileNoNodeIsReady() {
+    readyNodeIds.clear();
+    recordReply("n0", 30, 1, false, 0);
+    recordReply("n1", 0, 1, false, 0);
+    runRounds(1);
 
     assertThat(countScans("n0")).isEqualTo(100);
   }
 
   @Test
-  void movesTheShardsOfAnOverloadedNodeToAColdStandbyOneByOne() {
-    List<Long> movedCounts = new ArrayList<>();
-    for (int second = 1; second <= 60; second++) {
-      recordReply("n0", 5, 3, false, 0);
-      recordReply("n1", 0.2, 1, false, 0);
-      runRounds(5);
-      movedCounts.add(countScans("n1"));
-    }
-    assertThat(movedCounts).isSorted().startsWith(0L, 0L).endsWith(100L);
-    assertThat(movedCounts.get(7)).isZero();
-    assertThat(movedCounts.get(31)).isBetween(35L, 65L);
+  void reportsTheShortestBacklogOfTheOtherReadyCandidates() {
+    ShardLayout.Entry entry = ENTRIES.getFirst();
+    recordReply("n1", 3, 1, false, 0);
+    recordReply("n2", 1, 1, false, 0);
+    assertThat(router.inspectOtherCandidates(TABLE_ID, entry)).isEqualTo(ShardState.Others.NONE);
+
+    recordReply("n1", 3, 1, true, 0);
+    assertThat(router.inspectOtherCandidates(TABLE_ID, entry))
+        .isEqualTo(new ShardState.Others(true, 3 * SECOND_NANOS));
   }
 
   @Test
   void loadsNoShardOnAStandbyWhileItsOwnerLoadsIt() {
-    loadingIds.add("n0");
+    stalledIds.add("n0");
+    readyNodeIds.clear();
     recordReply("n0", 30, 10, false, 0);
     recordReply("n1", 0, 1, false, 0);
-    runRounds(1);
     assertThat(countScans("n0")).isEqualTo(100);
 
     recordReply("n0", 30, 10, false, 0);
@@ -255,24 +297,22 @@ class RoutingTest {
       double nanosPerRow,
       boolean isWarm,
       long roundTripNanos) {
-    Set<Long> warmIds =
-        isWarm
-            ? ENTRIES.stream().map(entry -> entry.shard().getId()).collect(Collectors.toSet())
-            : Set.of();
+    Set<Long> warmIds = listReadyIds(isWarm || readyNodeIds.contains(nodeId));
     WorkerLoad load =
         new WorkerLoad(
-            (long) (backlogSeconds * SECOND_NANOS),
-            nanosPerRow,
-            true,
-            false,
-            true,
-            loadingIds.contains(nodeId));
+            (long) (backlogSeconds * SECOND_NANOS), nanosPerRow, true, stalledIds.contains(nodeId));
     monitor.recordResponse(
         nodeId,
         TABLE_ID,
         new Protocol.TaskResponse(
             null, List.of(), List.of(), load, warmIds, SECOND_NANOS, TaskTimes.ZERO, null),
         SECOND_NANOS + roundTripNanos);
+  }
+
+  private static Set<Long> listReadyIds(boolean isReady) {
+    return isReady
+        ? ENTRIES.stream().map(entry -> entry.shard().getId()).collect(Collectors.toSet())
+        : Set.of();
   }
 
   private void runRounds(int roundCount) {
@@ -288,7 +328,12 @@ class RoutingTest {
         .count();
   }
 
+  private NodeInfo selectHedgeNode() {
+    return router.selectHedgeNode(
+        TABLE_ID, ENTRIES.getFirst(), NODES.getFirst(), false, Set.of("n0"));
+  }
+
   private String selectLookupNodeId() {
-    return router.selectLookupNode(ENTRIES.getFirst(), Set.of()).nodeId();
+    return router.selectLookupNode(TABLE_ID, ENTRIES.getFirst(), Set.of()).nodeId();
   }
 }

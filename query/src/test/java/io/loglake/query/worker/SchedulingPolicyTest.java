@@ -220,11 +220,11 @@ class SchedulingPolicyTest {
     SchedulingPolicy.TaskSchedule queued =
         policy.openSchedule("user", 0, 30, false, CostClass.ORDINARY);
     policy.openSchedule("user", 0, 50, false, CostClass.ORDINARY).leaveBacklog();
-    assertThat(policy.measureLoad(true).backlogNanos()).isEqualTo(3000);
+    assertThat(policy.measureLoad().backlogNanos()).isEqualTo(3000);
 
     nowNanos.set(TimeUnit.SECONDS.toNanos(11));
-    assertThat(policy.measureLoad(true).isStalled()).isTrue();
+    assertThat(policy.measureLoad().isStalled()).isTrue();
     queued.chargeSlice(1, 1);
-    assertThat(policy.measureLoad(true).isStalled()).isFalse();
+    assertThat(policy.measureLoad().isStalled()).isFalse();
   }
 }

@@ -5,31 +5,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Shard;
 import io.loglake.query.layout.ShardLayout;
-import io.loglake.query.worker.WarmStandbys.CacheState;
+import io.loglake.query.worker.WarmStandbys.NodeState;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WarmStandbysTest {
+  private static final long SECOND_NANOS = 1_000_000_000;
   private static final Shard FIRST = Shard.of(new BucketRange(0, 8));
   private static final Shard SECOND = Shard.of(new BucketRange(8, 16));
-  private static final List<Shard> CANDIDATES = List.of(FIRST, SECOND);
+
+  /** The node is a candidate of this shard, but not its standby. */
+  private static final Shard DISTANT = Shard.of(new BucketRange(800, 808));
 
   private final WarmStandbys standbys = new WarmStandbys();
-
-  @Test
-  void replacesAnUnusedShardWithOneInUse() {
-    WarmStandbys node = new WarmStandbys();
-    assertThat(
-            node.updateShards(
-                List.of(FIRST), List.of(), new WarmStandbys.CacheState(true, 0.5, 0.1), 1))
-        .containsExactly(FIRST);
-    assertThat(
-            node.updateShards(
-                List.of(FIRST), List.of(SECOND), new WarmStandbys.CacheState(false, 0.99, 0.1), 8))
-        .containsExactly(SECOND);
-    assertThat(node.getLoadedShardIds()).containsExactly(SECOND.getId());
-  }
+  private final Map<Shard, Double> scanCounts = new HashMap<>();
+  private final Map<Shard, ShardState.Others> others = new HashMap<>();
+  private final Set<Shard> readyShards = new HashSet<>();
+  private boolean isWarm = true;
+  private long backlogNanos;
+  private int slowdown = 1;
 
   @Test
   void listsTheShardsOfAllOwnersInTurn() {
@@ -48,41 +48,117 @@ class WarmStandbysTest {
   }
 
   @Test
-  void advertisesAShardOnlyOnceItIsLoaded() {
-    assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(true, 0.4, 0.1), 1))
-        .containsExactly(FIRST);
-    assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(false, 0.45, 0.1), 1))
-        .containsExactly(FIRST);
-    assertThat(standbys.getLoadedShardIds()).isEmpty();
-
-    assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(true, 0.5, 0.1), 1))
-        .isEqualTo(CANDIDATES);
-    assertThat(standbys.getLoadedShardIds()).containsExactly(FIRST.getId());
+  void loadsOneStandbyShardAtATime() {
+    assertThat(runRounds(1, 0.4)).containsExactly(FIRST);
+    isWarm = false;
+    assertThat(runRounds(1, 0.45)).containsExactly(FIRST);
+    isWarm = true;
+    assertThat(runRounds(100, 0.5)).containsExactly(FIRST, SECOND);
   }
 
   @Test
   void addsShardsLessOftenWhileScansAreSlow() {
-    assertThat(
-            IntStream.range(0, 8)
-                .map(
-                    _ ->
-                        standbys
-                            .updateShards(CANDIDATES, List.of(), new CacheState(true, 0.4, 0.1), 4)
-                            .size()))
+    slowdown = 4;
+    assertThat(IntStream.range(0, 8).map(_ -> runRounds(1, 0.4).size()))
         .containsExactly(0, 0, 0, 1, 1, 1, 1, 2);
   }
 
   @Test
   void usesOnlySpareMemory() {
-    assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(true, 0, 0), 1))
-        .isEmpty();
-    assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(true, 0.6, 0.1), 1))
-        .containsExactly(FIRST);
-    assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(true, 0.8, 0.1), 1))
-        .containsExactly(FIRST);
+    assertThat(runRounds(1, 0)).isEmpty();
+    assertThat(runRounds(1, 0.6)).containsExactly(FIRST);
+    assertThat(runRounds(1, 0.8)).containsExactly(FIRST);
+    assertThat(runRounds(1, 0.98)).isEmpty();
+  }
 
-    assertThat(standbys.updateShards(CANDIDATES, List.of(), new CacheState(true, 0.98, 0.1), 1))
-        .isEmpty();
-    assertThat(standbys.getLoadedShardIds()).isEmpty();
+  @Test
+  void replacesAnUnusedShardWithOneThatNoOtherNodeServes() {
+    assertThat(runRounds(1, 0.5)).containsExactly(FIRST);
+    isWarm = false;
+    scanCounts.put(SECOND, 100.0);
+    others.put(SECOND, ShardState.Others.NONE);
+
+    assertThat(runRounds(5, 1.2)).containsExactly(SECOND);
+  }
+
+  @Test
+  void loadsAShardWhoseScansKeepWaitingLongerElsewhere() {
+    others.put(DISTANT, new ShardState.Others(true, 2 * SECOND_NANOS));
+    backlogNanos = 17 * SECOND_NANOS / 10;
+    assertThat(runRounds(100, 0.8)).isEmpty();
+
+    backlogNanos = 0;
+    assertThat(runRounds(1, 0.8)).isEmpty();
+    assertThat(runRounds(6, 0.8)).containsExactly(DISTANT);
+  }
+
+  @Test
+  void loadsNothingForSeparateBursts() {
+    for (int burst = 0; burst < 50; burst++) {
+      others.put(DISTANT, new ShardState.Others(true, 2 * SECOND_NANOS));
+      assertThat(runRounds(1, 0.8)).isEmpty();
+      others.clear();
+      runRounds(1, 0.8);
+    }
+  }
+
+  @Test
+  void dropsAnUnusedShardBeforeItLoadsANeededOne() {
+    assertThat(runRounds(2, 0.5)).containsExactly(FIRST, SECOND);
+    scanCounts.put(FIRST, 50.0);
+    others.put(DISTANT, new ShardState.Others(true, 20 * SECOND_NANOS));
+
+    assertThat(runRounds(5, 0.84)).containsExactly(FIRST);
+    assertThat(runRounds(1, 0.74)).containsExactly(FIRST, DISTANT);
+  }
+
+  @Test
+  void fillsItsMemoryOnlyToReplaceAnUnhealthyNode() {
+    others.put(DISTANT, new ShardState.Others(true, 20 * SECOND_NANOS));
+    assertThat(runRounds(5, 0.88)).isEmpty();
+
+    others.put(DISTANT, new ShardState.Others(false, 20 * SECOND_NANOS));
+    assertThat(runRounds(5, 0.95)).isEmpty();
+    assertThat(runRounds(1, 0.88)).containsExactly(DISTANT);
+  }
+
+  @Test
+  void keepsAShardAfterItsOwnershipWhileItIsUsedAndFits() {
+    readyShards.add(DISTANT);
+    scanCounts.put(DISTANT, 50.0);
+    assertThat(runRounds(1, 0.95)).containsExactly(DISTANT);
+    readyShards.clear();
+    assertThat(runRounds(100, 0.95)).containsExactly(DISTANT);
+
+    assertThat(runRounds(1, 1.05)).isEmpty();
+    assertThat(runRounds(5, 0.95)).isEmpty();
+  }
+
+  @Test
+  void dropsADistantShardAfterAMinuteWithoutUse() {
+    readyShards.add(DISTANT);
+    assertThat(runRounds(59, 0.8)).containsExactly(DISTANT);
+    assertThat(runRounds(1, 0.8)).isEmpty();
+  }
+
+  private List<Shard> runRounds(int roundCount, double memoryShare) {
+    List<ShardState> candidates =
+        Stream.of(FIRST, SECOND, DISTANT)
+            .map(
+                shard ->
+                    new ShardState(
+                        shard,
+                        scanCounts.getOrDefault(shard, 0.0),
+                        others.getOrDefault(shard, new ShardState.Others(true, 0))))
+            .toList();
+    NodeState node =
+        new NodeState(isWarm, memoryShare, memoryShare == 0 ? 0 : 0.1, backlogNanos, 100);
+    List<ShardState> kept = List.of();
+    for (int round = 0; round < roundCount; round++) {
+      kept =
+          standbys.updateShards(
+              candidates, List.of(FIRST, SECOND), readyShards::contains, node, slowdown);
+    }
+    return kept.stream().map(ShardState::shard).toList();
   }
 }

@@ -1,0 +1,91 @@
+# Letting no node decide a query's latency
+
+**Problem.** [At full size](../studies/full-size/README.md), half of the nodes finished a typical scan after 0.4 s and the last after 2.9 s, while the cluster was 19% idle.
+Half of the scans waited for one short arc of the ring with three weak machines. A lost zone cut throughput to a fifth, and its return was as bad.
+
+## The trace
+
+A worker divides each task's time into phases, and the sender adds the transit from its own clock and the worker's duration. A combiner passes on its tasks, and the coordinator keeps a summary.
+Every query is traced. For a funnel of 407 tasks, [all of that](late-binding/TraceCost.java) takes 0.6 to 0.8 ms of CPU time on a busy machine, and 11 KB. That is 0.02% of the 4.3 core-seconds of a mean funnel at 49c90383, and 0.2% of its shortest report.
+No run compared throughput with and without it; the difference is far below their noise.
+
+| Option | Verdict |
+|---|---|
+| Log files with wall-clock times, as in the study | Needs a patched build, agreeing clocks and access to every machine |
+| Sample one query in 24 | The slowest 1% were then 7 queries. The cost does not require it. |
+| Combiners send only percentiles | Percentiles of groups do not give those of the cluster |
+| A system table | Not built. The traces have no user, so it would need rules of its own for [hidden rows](../bugs/bug-N392-scan-counts-reveal-hidden-values.md). `EXPLAIN ANALYZE` omits the line with the other counters. |
+
+## Three models
+
+| Model | Real | Simulated | A run takes |
+|---|---|---|---|
+| [RingSimulation](late-binding/RingSimulation.java) | Nothing | 210 nodes, queues and late reports | Seconds |
+| `bench fan-out slow-nodes --weak-nodes 3` | Layout, routing, hedges, RPC | Scans sleep. A load takes 1 s of a node, or 3 s in the background. | 45 nodes: one core, a minute a fault |
+| `bench peak --node-cpu` | Everything | The machines' speeds, by CPU quotas | 12 nodes: 28 cores, 3 minutes |
+
+- **Small quotas do not work.** Twelve nodes of 0.4 cores finished their first scans after 165 s and were still compiling after 300 s: eight of them then did 29 scans/s, where twelve had done 7.5. A node needs about 120 core-seconds.
+  That run did show the tail: half of the nodes done after 0.6 s of 8.9, and one node last in 75% of the scans.
+- **A simulated LRU cache collapses** under cyclic scans one shard above its capacity, which the real one does not. It now evicts at random among the shards in use. It still has no shared passes, so it overstates what too many shards cost.
+- Pausing processes with signals was not used for the quotas: a process uses all cores between pauses.
+
+## Which alternatives to keep
+
+RingSimulation, mean of three seeds: the share of the capacity that 300 closed-loop clients use. A node owns ten shards, and has memory for seven more (as at full size); or for three.
+
+| Alternatives of a shard | Unequal speeds | Three weak neighbors | 2% slowed 10 times | A zone down |
+|---|---|---|---|---|
+| No standby in memory | 68% | 57% | 11% | 76% |
+| Ring neighbors, loaded in advance (49c90383, without its shedding) | 97%; 88% | 81%; 69% | 36%; 15% | 89%; 83% |
+| Scattered, loaded in advance | 98%; 92% | 95%; 78% | 36%; 15% | 92%; 82% |
+| Ring neighbors, exchanged by need | 97%; 92% | 90%; 77% | 94%; 27% | 94%; 85% |
+| Scattered, exchanged by need | 98%; 94% | 95%; 93% | 98%; 93% | 95%; 90% |
+| **Ring neighbors and one scattered node, by need** | 98%; 93% | 95%; 92% | 97%; 93% | 94%; 90% |
+
+The second row's 81% with three weak neighbors is what the full-size run had; the speeds and the memory were taken from it, and nothing was fitted. Load leaves an arc only through its two ends, so neither thresholds nor faster moves would have helped much.
+
+| | Scattered replicas and standbys | One scattered candidate beside the ring (chosen) |
+|---|---|---|
+| Disk locality | A file spans several shards, so it needs cutting at their bounds, and all stored replicas move | Failover, standbys and uncached scans stay local. Only a needed shard is loaded remotely. |
+| Sets of three nodes that lose data, of 4,060 in a group | Up to one a shard: 300 | 30, unchanged |
+| New files | [A page for each scattered shard](fresh-file-reads.md), always | Only while a shard is needed, and for a minute after |
+| Peers | The group | The group |
+
+Scattered replicas were therefore built only in the simulation, where they are within one point of the chosen design.
+
+## What changed
+
+| Defect at 49c90383, found by reading | Change |
+|---|---|
+| An owner counted as ready, whatever its cache held | Replies and pings name all ready shards. A node that was down or unreachable has none until it says so. |
+| A node that handed a shard over stopped offering it at once, although it was in memory. After a zone's return, the cold nodes so had no alternative. | It keeps the shard while scans come and it fits |
+| A returning node got all its shards in one step, before it had built an index or compiled a kernel | It offers one a second, while its backlog is not the longer one |
+| Shedding sent scans to cold nodes after 8 to 56 s, and not at all while any node was loading, which is the state after every disturbance | The candidates load in the background, once the excess backlog has added up to the cost of a load, and only into memory that they have |
+| Scans of a slow node went to cold nodes at once | The same rule |
+| One missed load report of any node canceled the planner's measurement, which lasts 80 s under load | Only that node is left out. Not measured: the models miss no report. |
+
+**Wrong guess: keep the cold route for slow nodes**, because a foreground load is faster than a background one. In the lightweight model the loads made their targets look four times slower, whose shards then went to further cold nodes.
+One slow node caused loads on a dozen others for half a minute, and p99 was 26 s. Without that route it was 10 s (single runs, with other small changes between them).
+
+**Wrong guess: a standby that gets any scan is in use.** Routing evens out every fluctuation, so all standbys got some, and none could make room. Under a quarter of the scans of the node's busiest shard now counts as unused.
+
+## What stands in the way
+
+- **Tasks are still bound when they are sent.** A queued task moves only by a hedge, which needs all its shards to be ready elsewhere. Moving a part would not help that query, whose other part keeps its position in the queue.
+- **A sudden slowdown costs one detection and one load**, and the scans that are queued meanwhile. Cheaper loads shorten this directly.
+- **Slow, stalled and degraded remain**, for lookups, combiners and unreachable nodes. The price of a load is a constant, not the `CostModel`'s.
+- **Groups do not share load.** In a closed loop the weakest group of 30 holds all queues, so the median node finishes early even when 95% of the capacity is used.
+- Lookups and the JDK's ahead-of-time cache were not worked on.
+
+## Why a cold node receives so much
+
+At full size a node received 14 MB/s while it loaded 16. The first guess, that slow local reads are hedged to other nodes, was wrong as far as one machine can show: three cold one-core nodes with all replicas read 998 MB locally and none remotely.
+The second, that each stripe of a hot bucket reads all its files, is true but small. [Full-size files](late-binding/HotBucketReads.java) of the six hot buckets give their stripes 7.8 to 9.3 bytes a row, against 6.3 in ordinary files.
+
+| Source | MB/s | How it was counted |
+|---|---|---|
+| Hot buckets, whose files are placed at random | 5.7 | Nodes read 1.2 times what they load (two local runs). Hot buckets are 12% of the rows at 1.35 times the bytes, and 86% pass a relay, which receives them too. |
+| Replicas and slices of new files | 2.5 | 2 million records/s, two levels, three replicas |
+| Not explained | 6 | |
+
+So "loaded" is not the measure of "read", and hot buckets are the largest known part. Placing their files by time stripe would remove it. `report.json` has `loglake_blob_transfer_bytes_total` by hop and locality, so a run with `--warmup 1s` will show the rest.
