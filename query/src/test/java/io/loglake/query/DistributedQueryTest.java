@@ -328,20 +328,29 @@ class DistributedQueryTest {
   void boundsFunnelsOfHotKeysBesideOtherAggregates() {
     String sql =
         "SELECT window_funnel(INTERVAL '1' MINUTE, 'strict_once', event_time, event_type = 'click', event_type = 'click') FILTER (WHERE duration_ms > 300), sum(amount) FROM events GROUP BY user_id";
-    assertThat(String.join("\n", TestCluster.runStatement(cluster.openSession(), "EXPLAIN " + sql)))
-        .contains("window_funnel_steps")
-        .doesNotContain("window_funnel:partial");
+    List<String> plan = TestCluster.runStatement(cluster.openSession(), "EXPLAIN " + sql);
+
+    assertThat(String.join("\n", plan)).contains("window_funnel_steps");
+    assertOnlyLightKeysSendEvents(plan);
+  }
+
+  /** Checks that each funnel that outputs states has a filter for the keys with few rows. */
+  private static void assertOnlyLightKeysSendEvents(List<String> plan) {
+    assertThat(plan.stream().filter(line -> line.contains("window_funnel:partial")))
+        .hasSameSizeAs(
+            plan.stream().filter(line -> line.contains("Filter <=(#1, '1024')")).toList());
   }
 
   @Test
   void runsFunnelsBySessionInTheKernel() {
     String sql =
         "SELECT max(level) FROM (SELECT window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'search', event_type = 'click') AS level FROM events GROUP BY session_id) AS u";
-    assertThat(
-            String.join(
-                "\n", TestCluster.runStatement(cluster.openSession(), "EXPLAIN ANALYZE " + sql)))
+    List<String> plan = TestCluster.runStatement(cluster.openSession(), "EXPLAIN ANALYZE " + sql);
+
+    assertThat(String.join("\n", plan))
         .contains("funnel kernel")
-        .doesNotContain("rows for the generic engine", "window_funnel:partial");
+        .doesNotContain("rows for the generic engine");
+    assertOnlyLightKeysSendEvents(plan);
   }
 
   @ParameterizedTest

@@ -14,7 +14,6 @@ import io.loglake.engine.plan.PlanNode;
 import io.loglake.engine.plan.PlanSource;
 import io.loglake.engine.value.BatchCodec;
 import io.loglake.query.layout.ShardLayout;
-import io.loglake.query.plan.Fragmenter;
 import io.loglake.query.plan.Ranking;
 import io.loglake.query.plan.Stage;
 import io.loglake.query.plan.StageEvaluator;
@@ -293,13 +292,13 @@ final class StageRunner implements StageEvaluator, AutoCloseable {
     ShardLayout layout = query.getLayout(tableId);
     List<ShardLayout.Entry> entries = layout.selectEntries(placement);
     Set<Integer> buckets = placement.buckets();
-    if (buckets != null && placement.selection() != StagePlacement.Selection.ONLY_STRIPES) {
+    if (buckets != null && !placement.hasOnlyStripes()) {
       account.addCount(QueryContext.Counter.BUCKETS_PRUNED, Buckets.BUCKET_COUNT - buckets.size());
     }
     if (entries.isEmpty()) {
       return List.of();
     }
-    if (Fragmenter.isLookup(buckets)) {
+    if (placement.isLookup()) {
       TaskSender.Template template =
           createTemplates(stage, tableId, 0, 1, true, isStreamed, ranking).getFirst();
       return runWithPermit(() -> sender.runOnShards(template, layout, entries));

@@ -91,7 +91,7 @@ public record ShardLayout(List<Entry> entries, BucketRing ring, boolean isInUse)
           && switch (placement.selection()) {
             case ALL -> !isStripe || hasMatchingTimes.test(shard);
             case WITHOUT_STRIPES -> !isStripe;
-            case ONLY_STRIPES -> isStripe && hasMatchingTimes.test(shard);
+            case ONLY_STRIPES, SCANNED_STRIPES -> isStripe && hasMatchingTimes.test(shard);
             case WHOLE_BUCKETS -> shard.stripeIndex() == 0;
           }) {
         selected.add(

@@ -1,6 +1,8 @@
 package io.loglake.query.plan;
 
 import io.loglake.core.type.DataType;
+import io.loglake.engine.AggregateSplit;
+import io.loglake.engine.AggregateSplitter;
 import io.loglake.engine.aggregate.FunnelDefinition;
 import io.loglake.engine.expression.FunctionCatalog;
 import io.loglake.engine.plan.AggregateCall;
@@ -8,6 +10,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Literal;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.task.ScanPredicates;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Decides funnels of hot keys without moving their events. The best level within any one stripe is
  * a lower bound of a group's level, and the leading conditions seen in all stripes together are an
  * upper bound. The bounds meet for groups with many events; only the others need their events
- * merged.
+ * merged, in a second stage. The ordinary keys of a hot bucket would need that stage in nearly
+ * every funnel, so they send their few events in the first.
  */
 final class FunnelBounds {
   /**
@@ -122,34 +126,88 @@ final class FunnelBounds {
   }
 
   /**
-   * Returns the plan for one stripe: the groups, the level and the bit mask of the conditions seen.
+   * Returns the plan for one stripe. Its columns are the groups, a state, a level and the bit mask
+   * of the conditions seen. Each group has a row without the state. A group with one of {@code
+   * lightKeys} has a second row with only the state, which holds its events.
    */
-  PlanNode createStripePlan() {
+  PlanNode createStripePlan(PlanNode lightKeys) {
     AggregateCall level = funnel.calls().getFirst();
-    return new PlanNode.Aggregate(
-        funnel.input(),
-        funnel.groupColumns(),
+    PlanNode bounds =
+        new PlanNode.Aggregate(
+            funnel.input(),
+            funnel.groupColumns(),
+            List.of(
+                level,
+                new AggregateCall(
+                    AggregateCall.FUNNEL_STEPS_FUNCTION,
+                    level.arguments(),
+                    List.of(),
+                    false,
+                    level.filterColumn(),
+                    List.of(),
+                    DataType.BIGINT)));
+    List<Expression> boundColumns =
+        new ArrayList<>(Expressions.createReferences(bounds.getOutputTypes()));
+    boundColumns.add(groupCount, new Literal(null, DataType.BINARY));
+    // A semi-join would deduplicate the keys again, which takes their count out of the kernel.
+    PlanNode lightRows =
+        new PlanNode.Join(
+            PlanNode.JoinType.INNER,
+            funnel.input(),
+            lightKeys,
+            List.of(funnel.groupColumns().get(keyPosition)),
+            List.of(0),
+            null);
+    PlanNode states = splitFunnel().getPartial().withChildren(List.of(lightRows));
+    List<Expression> stateColumns =
+        new ArrayList<>(Expressions.createReferences(states.getOutputTypes()));
+    stateColumns.add(new Literal(null, level.type()));
+    stateColumns.add(new Literal(null, DataType.BIGINT));
+    return new PlanNode.UnionAll(
         List.of(
-            level,
-            new AggregateCall(
-                AggregateCall.FUNNEL_STEPS_FUNCTION,
-                level.arguments(),
-                List.of(),
-                false,
-                level.filterColumn(),
-                List.of(),
-                DataType.BIGINT)));
+            new PlanNode.Project(bounds, boundColumns),
+            new PlanNode.Project(states, stateColumns)));
   }
 
-  /** Merges the stripes' rows, and appends to each group the number of stripes that have it. */
+  /**
+   * Merges the stripes' rows into the groups, a lower bound of the level, the conditions seen, and
+   * the number of stripes that have the group. That number is 1 if all of them sent its events.
+   */
   PlanNode createMergePlan(PlanNode stripeRows) {
-    return new PlanNode.Aggregate(
-        stripeRows,
-        listGroupColumns(),
-        List.of(
-            createCall("max", List.of(groupCount), funnel.calls().getFirst().type()),
-            createCall("bit_or", List.of(groupCount + 1), DataType.BIGINT),
-            createCall("count", List.of(), DataType.BIGINT)));
+    DataType levelType = funnel.calls().getFirst().type();
+    PlanNode stateLevels = splitFunnel().createFinish(stripeRows).getChildren().getFirst();
+    PlanNode merged =
+        new PlanNode.Aggregate(
+            stripeRows,
+            listGroupColumns(),
+            List.of(
+                ((PlanNode.Aggregate) stateLevels).calls().getFirst(),
+                createCall("max", List.of(groupCount + 1), levelType),
+                createCall("bit_or", List.of(groupCount + 2), DataType.BIGINT),
+                createCall("count", List.of(groupCount + 1), DataType.BIGINT),
+                createCall("count", List.of(), DataType.BIGINT)));
+    List<Expression> columns = Expressions.createReferences(merged.getOutputTypes());
+    Expression stripeCount = columns.get(groupCount + 3);
+    Expression hasAllEvents =
+        FunctionCatalog.createCall(
+            "=",
+            List.of(
+                columns.get(groupCount + 4),
+                FunctionCatalog.createCall("+", List.of(stripeCount, stripeCount))));
+    List<Expression> outputs = new ArrayList<>(columns.subList(0, groupCount));
+    outputs.add(
+        FunctionCatalog.createCall("greatest", columns.subList(groupCount, groupCount + 2)));
+    outputs.add(columns.get(groupCount + 2));
+    outputs.add(
+        new Expression.Call(
+            "case",
+            List.of(hasAllEvents, new Literal(1L, DataType.BIGINT), stripeCount),
+            DataType.BIGINT));
+    return new PlanNode.Project(merged, outputs);
+  }
+
+  private AggregateSplit splitFunnel() {
+    return AggregateSplitter.split(funnel, Set.of()).orElseThrow();
   }
 
   /** Returns the merged rows of groups that are in several stripes and have their next step. */
@@ -183,6 +241,13 @@ final class FunnelBounds {
 
   PlanNode.Aggregate getFunnel() {
     return funnel;
+  }
+
+  /** Returns the buckets of the keys of {@code undecidedRows}. */
+  Set<Integer> findBuckets(List<List<@Nullable Object>> undecidedRows) {
+    return undecidedRows.stream()
+        .map(row -> ScanPredicates.computeBucket(row.get(keyPosition)))
+        .collect(Collectors.toSet());
   }
 
   /** Returns a predicate over {@code columns} that accepts at least the undecided groups. */
@@ -263,7 +328,7 @@ final class FunnelBounds {
     return (Long) Objects.requireNonNull(row.get(position));
   }
 
-  private static AggregateCall createCall(String function, List<Integer> arguments, DataType type) {
+  static AggregateCall createCall(String function, List<Integer> arguments, DataType type) {
     return new AggregateCall(function, arguments, List.of(), false, -1, List.of(), type);
   }
 }

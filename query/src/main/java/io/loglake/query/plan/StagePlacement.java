@@ -38,6 +38,24 @@ public sealed interface StagePlacement {
       return table.getDefinition().tableId();
     }
 
+    /** Returns whether the stage reads so few rows that it runs ahead of scans. */
+    public boolean isLookup() {
+      return selection != Selection.SCANNED_STRIPES && Fragmenter.isLookup(buckets);
+    }
+
+    public boolean hasOnlyStripes() {
+      return selection == Selection.ONLY_STRIPES || selection == Selection.SCANNED_STRIPES;
+    }
+
+    /** Returns those of these stripes that are in {@code hotBuckets}. */
+    Shards selectStripes(Set<Integer> hotBuckets) {
+      return new Shards(
+          table,
+          hotBuckets,
+          times,
+          isLookup() ? Selection.ONLY_STRIPES : Selection.SCANNED_STRIPES);
+    }
+
     /**
      * Narrows an open-ended {@code times} to end with the newest row that {@code range} may have.
      */
@@ -63,6 +81,8 @@ public sealed interface StagePlacement {
     /** Skips hot buckets. */
     WITHOUT_STRIPES,
     /** Runs on the stripes of hot buckets only. */
-    ONLY_STRIPES
+    ONLY_STRIPES,
+    /** As {@link #ONLY_STRIPES}, but reads too many rows for a lookup even in a few buckets. */
+    SCANNED_STRIPES
   }
 }

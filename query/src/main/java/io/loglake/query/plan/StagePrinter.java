@@ -3,7 +3,6 @@ package io.loglake.query.plan;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.TableDefinition;
-import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.plan.AggregateCall;
 import io.loglake.engine.plan.Expression;
@@ -54,18 +53,12 @@ public final class StagePrinter {
       case StagePlacement.TopGroups _ ->
           "on the coordinator, for the groups that can be in the top rows";
       case StagePlacement.HashPartitions _ -> "per hash partition";
-      case StagePlacement.Shards(
-              TableSnapshot table,
-              Set<Integer> buckets,
-              _,
-              StagePlacement.Selection selection) ->
-          (selection == StagePlacement.Selection.ONLY_STRIPES
-                  ? "per hot bucket stripe of "
-                  : "per shard of ")
-              + table.getDefinition().name()
-              + (buckets == null
-                  ? ""
-                  : " (%d of %d buckets)".formatted(buckets.size(), Buckets.BUCKET_COUNT));
+      case StagePlacement.Shards shards ->
+          (shards.hasOnlyStripes() ? "per hot bucket stripe of " : "per shard of ")
+              + shards.table().getDefinition().name()
+              + (shards.buckets() instanceof Set<Integer> buckets
+                  ? " (%d of %d buckets)".formatted(buckets.size(), Buckets.BUCKET_COUNT)
+                  : "");
     };
   }
 

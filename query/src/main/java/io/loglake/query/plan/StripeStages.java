@@ -1,8 +1,11 @@
 package io.loglake.query.plan;
 
+import io.loglake.core.table.Column;
+import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
 import io.loglake.engine.AggregateSplit;
 import io.loglake.engine.AggregateSplitter;
+import io.loglake.engine.expression.FunctionCatalog;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expressions;
 import io.loglake.engine.plan.PlanNode;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class StripeStages {
   private static final long MAX_GATHERED_BYTES = 8 << 20;
+
+  /** Up to this many rows of a key in one stripe, its events cost less than a second stage. */
+  private static final long MAX_LIGHT_KEY_ROWS = 1024;
 
   private final StageFactory factory;
   private final StageEvaluator evaluator;
@@ -89,7 +95,7 @@ final class StripeStages {
     // The result that is merged from the stripes replaces the aggregate.
     StageBuilder merged =
         bounds == null
-            ? mergeStripes(aggregate, aggregate.equals(unprojected))
+            ? mergeStripes(aggregate, stripes, aggregate.equals(unprojected))
             : mergeFunnels(bounds, plan, aggregate);
     return new Stage(
         Fragment.of(replaceNode(plan, aggregate, merged.plan())),
@@ -150,11 +156,12 @@ final class StripeStages {
    * {@code canPartition} allows merging per hash partition of the groups, if no operator above
    * needs whole keys.
    */
-  private StageBuilder mergeStripes(PlanNode.Aggregate aggregate, boolean canPartition) {
-    AggregateSplit split = splitForStripes(aggregate, stripes);
+  private StageBuilder mergeStripes(
+      PlanNode.Aggregate aggregate, StagePlacement.Shards placement, boolean canPartition) {
+    AggregateSplit split = splitForStripes(aggregate, placement);
     StageBuilder partialRows =
         factory.repartition(
-            List.of(new Stage(StageFactory.createPartialFragment(split), stripes, inputs)),
+            List.of(new Stage(StageFactory.createPartialFragment(split), placement, inputs)),
             split.getGroupColumns().subList(0, canPartition ? aggregate.groupColumns().size() : 0));
     return partialRows.replacePlan(split.createFinish(split.createCombine(partialRows.plan())));
   }
@@ -215,7 +222,40 @@ final class StripeStages {
   }
 
   private List<Stage> createStripeStages(FunnelBounds bounds) {
-    return List.of(new Stage(Fragment.of(bounds.createStripePlan()), stripes, inputs));
+    return List.of(
+        new Stage(Fragment.of(bounds.createStripePlan(selectLightKeys())), stripes, inputs));
+  }
+
+  /** Returns the bucket keys that have few rows in a stripe, within the scanned times. */
+  private PlanNode selectLightKeys() {
+    TableSchema schema = stripes.table().getDefinition().schema();
+    Column time = schema.getColumn(schema.timeFieldId());
+    PlanNode rows =
+        new PlanNode.TableScan(
+            stripes.getTableId(), List.of(schema.getColumn(schema.bucketFieldId()), time));
+    List<Expression> bounds = new ArrayList<>();
+    if (stripes.times().minMillis() > Long.MIN_VALUE) {
+      bounds.add(compareColumn(1, time.type(), ">=", stripes.times().minMillis()));
+    }
+    if (stripes.times().maxMillis() < Long.MAX_VALUE) {
+      bounds.add(compareColumn(1, time.type(), "<=", stripes.times().maxMillis()));
+    }
+    PlanNode counts =
+        new PlanNode.Aggregate(
+            bounds.isEmpty()
+                ? rows
+                : new PlanNode.Filter(rows, GroupPredicates.combinePredicates("and", bounds)),
+            List.of(0),
+            List.of(FunnelBounds.createCall("count", List.of(), DataType.BIGINT)));
+    return new PlanNode.Project(
+        new PlanNode.Filter(counts, compareColumn(1, DataType.BIGINT, "<=", MAX_LIGHT_KEY_ROWS)),
+        Expressions.createReferences(counts.getOutputTypes().subList(0, 1)));
+  }
+
+  private static Expression compareColumn(int column, DataType type, String operator, long value) {
+    return FunctionCatalog.createCall(
+        operator,
+        List.of(new Expression.ColumnReference(column, type), new Expression.Literal(value, type)));
   }
 
   private StageBuilder mergeCalls(
@@ -229,7 +269,7 @@ final class StripeStages {
 
     StageBuilder sideRows =
         sideBounds == null
-            ? mergeStripes(side, isPartitioned)
+            ? mergeStripes(side, stripes, isPartitioned)
             : mergeCalls(sideBounds, createStripeStages(sideBounds), isPartitioned);
     return new StageBuilder(
         bounds.attachSideResults(levels.plan(), sideRows.plan()),
@@ -249,13 +289,17 @@ final class StripeStages {
     List<List<@Nullable Object>> rows =
         factory.readRows(merged.replacePlan(bounds.selectUndecidedGroups(merged.plan())));
     if (rows.size() > FunnelBounds.MAX_UNDECIDED_COUNT || !factory.canListValues(rows.size())) {
-      return mergeStripes(bounds.getFunnel(), isPartitioned);
+      return mergeStripes(bounds.getFunnel(), stripes, isPartitioned);
     }
     StageBuilder decided = merged.replacePlan(bounds.selectDecidedGroups(merged.plan(), rows));
     if (rows.isEmpty()) {
       return decided;
     }
-    StageBuilder recomputed = mergeStripes(bounds.restrictFunnel(rows), isPartitioned);
+    StageBuilder recomputed =
+        mergeStripes(
+            bounds.restrictFunnel(rows),
+            stripes.selectStripes(bounds.findBuckets(rows)),
+            isPartitioned);
     return new StageBuilder(
         new PlanNode.UnionAll(List.of(decided.plan(), recomputed.plan())),
         decided.placement(),

@@ -101,7 +101,7 @@ public record ScanPredicates(
         && (keys == null || keys.stream().anyMatch(key -> buckets.contains(computeBucket(key))));
   }
 
-  static int computeBucket(@Nullable Object key) {
+  public static int computeBucket(@Nullable Object key) {
     if (key instanceof String text) {
       byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
       return Buckets.computeBucket(bytes, 0, bytes.length);
