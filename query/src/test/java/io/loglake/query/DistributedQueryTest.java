@@ -182,6 +182,7 @@ class DistributedQueryTest {
         "SELECT window_funnel(INTERVAL '1' SECOND, event_time, event_type = 'search', event_type = 'click', event_type = 'click', event_type = 'checkout'), count(*) FROM events",
         "SELECT level, count(*), sum(pages) FROM (SELECT count(DISTINCT page) AS pages, window_funnel(INTERVAL '1' MINUTE, event_time, event_type = 'impression', event_type = 'click') AS level FROM events GROUP BY item_id, user_id) AS u GROUP BY 1",
         "SELECT platform, window_funnel(INTERVAL '1' SECOND, event_time, event_type = 'purchase', event_type = 'checkout', event_type = 'purchase') FROM events GROUP BY platform",
+        "SELECT user_id, count(*) FROM events WHERE event_time BETWEEN TIMESTAMP '2023-11-14 22:15:10.5' AND TIMESTAMP '2023-11-14 22:19:40' GROUP BY 1",
         "SELECT user_id, count(*) AS n FROM events GROUP BY user_id ORDER BY n DESC, user_id LIMIT 10 OFFSET 1",
         "SELECT event_id, url FROM events WHERE user_id IS NULL ORDER BY event_time DESC, event_id LIMIT 100",
         "SELECT count(*) FROM (SELECT event_id FROM events LIMIT 70000) AS sample",

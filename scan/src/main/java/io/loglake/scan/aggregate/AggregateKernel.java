@@ -16,6 +16,7 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.Expression.Call;
 import io.loglake.engine.plan.Expression.ColumnReference;
 import io.loglake.engine.plan.PlanNode;
+import io.loglake.scan.filter.Bitmaps;
 import io.loglake.scan.filter.Condition;
 import io.loglake.scan.filter.ScanFilter;
 import io.loglake.scan.filter.Selection;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * filter and the groups are constant in a run.
  */
 final class AggregateKernel implements Kernel<BatchStream>, BatchStream {
+  private static final int RUN_BATCH_SIZE = 1024;
+
   private final ScanTask task;
   private final PlanNode.Aggregate aggregate;
   private final MemoryAccount memory;
@@ -230,11 +233,43 @@ final class AggregateKernel implements Kernel<BatchStream>, BatchStream {
         clause.rows = Arrays.equals(clause.rows, selectedRows) ? null : clause.rows;
       }
     }
+    if (selectedRows == null && countsWholeRuns(segment)) {
+      countRuns(selection);
+      return;
+    }
     Consumer<RangeBatch> consumer = batch -> addBatch(batch, rowCount);
     if (selectedRows == null) {
       cursor.readSelection(selection, segment, grouping, consumer);
     } else {
       cursor.readRows(selectedRows, segment, grouping, consumer);
+    }
+  }
+
+  /** Returns whether this only counts the rows of each bucket key, and the runs are long. */
+  private boolean countsWholeRuns(SegmentReader segment) {
+    return task.getConditions().isEmpty()
+        && distinctRows == null
+        && ranked == null
+        && allMatch(measures, RowCount.class::isInstance)
+        && aggregate.groupColumns().size() == 1
+        && task.pipeline.isColumn(
+            task.pipeline.outputs().get(aggregate.groupColumns().getFirst()),
+            task.schema.bucketFieldId())
+        && segment.getRuns().getRowCount() > (long) Long.SIZE * segment.getRuns().getRunCount();
+  }
+
+  /** A range ends with a word of 64 rows, so the run of a hot key would be up to 32 ranges. */
+  private void countRuns(Selection selection) {
+    int[] runs =
+        Bitmaps.listBits(selection.getAnyRuns(), Bitmaps.countBits(selection.getAnyRuns()));
+    int[] groups = new int[Math.min(runs.length, RUN_BATCH_SIZE)];
+    for (int from = 0; from < runs.length; from += RUN_BATCH_SIZE) {
+      int[] batch = Arrays.copyOfRange(runs, from, Math.min(runs.length, from + RUN_BATCH_SIZE));
+      grouping.findRunGroups(batch, batch.length, groups);
+      for (Measure measure : measures) {
+        measure.ensureGroups(grouping.getGroupLimit());
+        ((RowCount) measure).addRuns(selection, batch, groups);
+      }
     }
   }
 
