@@ -113,8 +113,10 @@ final class TaskGroup<U> {
 
   private long computeCheckIntervalNanos(long medianNanos) {
     long elapsedNanos = getElapsedNanos();
+    // No task is late before this time.
+    long firstCheckNanos = MIN_HEDGE_DELAY_NANOS + (long) ((1 + HEDGE_DELAY_SHARE) * medianNanos);
     return Math.max(
-        MIN_HEDGE_DELAY_NANOS,
+        Math.max(MIN_HEDGE_DELAY_NANOS, firstCheckNanos - elapsedNanos),
         Math.max(
             elapsedNanos / CHECK_INTERVAL_DIVISOR, (elapsedNanos - medianNanos) / BACKOFF_DIVISOR));
   }
