@@ -12,4 +12,7 @@ A schema of another format than the table still rejects, parsed or not. Deleting
 
 **Test.** `SchemaRegistryTest.rejectsNoRecordOfASchemaThatCannotBeParsed` and the two tests after it. They replace a test that expected the rejections.
 
+Of 16 Protobuf texts with rare constructs, four did not parse: an edition's unquoted `reserved` names (fixed; `ProtobufReaderTest.readsGroupsAndEditions`),
+a group within a group, a field of a type from `descriptor.proto`, and a byte order mark.
+
 **Cost.** One record with such a schema stops its partition until someone acts.

@@ -41,6 +41,10 @@ final class ProtoText {
   private static final Pattern EDITION =
       Pattern.compile("(?m)^[ \\t]*edition\\s*=\\s*[\"'](\\d+)[\"']");
 
+  /** Only editions write reserved names without quotes. No reader needs them. */
+  private static final Pattern RESERVED_NAMES =
+      Pattern.compile("\\breserved\\s++[A-Za-z_]\\w*+(?:\\s*+,\\s*+\\w++)*+\\s*+;");
+
   /** The features of an edition that change how a message is read. */
   private static final Set<String> FEATURE_NAMES =
       Set.of("features.field_presence", "features.message_encoding");
@@ -51,9 +55,11 @@ final class ProtoText {
     // Wire's parser refuses editions, whose grammar is almost that of proto3.
     Matcher edition = EDITION.matcher(text);
     String editionName = edition.find() ? "EDITION_" + edition.group(1) : null;
-    ProtoFileElement element =
-        ProtoParser.Companion.parse(
-            Location.get(name), edition.replaceFirst("syntax = \"proto3\""));
+    String parsedText =
+        editionName == null
+            ? text
+            : RESERVED_NAMES.matcher(edition.replaceFirst("syntax = \"proto3\"")).replaceAll("");
+    ProtoFileElement element = ProtoParser.Companion.parse(Location.get(name), parsedText);
     FileDescriptorProto.Builder file = convertFile(element);
     if (editionName != null) {
       file.setSyntax("editions").setEdition(Edition.valueOf(editionName));

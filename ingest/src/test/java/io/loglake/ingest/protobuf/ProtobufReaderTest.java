@@ -287,6 +287,7 @@ class ProtobufReaderTest {
       message A { oneof kind { group Value = 300 {} } } | e312e412 | [{}]
       message A { optional group Value = 1 {} } | 0b1007 | does not match its schema
       edition = "2023"; message A { int32 value = 1; } | `` | [null]
+      edition = "2023"; message A { reserved a, b; reserved 2; int32 value = 1; reserved c; } | 0807 | [7]
       edition = "2023"; message A { int32 value = 1 [features.field_presence = IMPLICIT]; } | `` | [0]
       edition = "2023"; option features.field_presence = IMPLICIT; message A { int32 value = 1; } | `` | [0]
       edition = "2023"; message A { A value = 1 [features.message_encoding = DELIMITED]; } | 0b0b0c0c | [{"value":{}}]
