@@ -74,10 +74,10 @@ public final class WorkerRouter {
     List<NodeInfo> candidates = preferHealthy(listCandidates(entry, excludedNodeIds));
     for (NodeInfo node : candidates) {
       if (isReady(node, tableId, entry)) {
+        if (!node.equals(candidates.getFirst())) {
+          monitor.refreshReport(candidates.getFirst(), tableId);
+        }
         return node;
-      }
-      if (node.nodeId().equals(entry.owner())) {
-        monitor.refreshReport(node, tableId);
       }
     }
     return candidates.isEmpty() ? selectFallback(entry, excludedNodeIds) : candidates.getFirst();

@@ -22,6 +22,9 @@ public final class ShardOwnership {
   private static final double SCAN_COUNT_DECAY = 0.9;
   private static final double MIN_SCAN_COUNT = 0.5;
 
+  /** A table with less than a scan in about 5 s causes no pings, once its shards are ready. */
+  private static final double MIN_ACTIVE_SCAN_COUNT = 2;
+
   /** A node that has finished this many scans since the last update is busy. */
   private static final int MIN_BUSY_SCAN_COUNT = 10;
 
@@ -108,9 +111,8 @@ public final class ShardOwnership {
       WarmStandbys.NodeState node,
       WorkerLoad load,
       int slowdown) {
-    // A table that no query reads causes no pings.
     boolean isActive =
-        node.maxScanCount() > 0
+        node.maxScanCount() >= MIN_ACTIVE_SCAN_COUNT
             || (node.shardShare() > 0
                 && !shards.prefetched.stream().allMatch(shards.readyShards::contains));
     List<ShardState> prefetched = new ArrayList<>();

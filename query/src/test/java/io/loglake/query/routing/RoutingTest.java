@@ -156,8 +156,10 @@ class RoutingTest {
     readyNodeIds.clear();
     recordReply("n0", 30, 1, false, 0);
     recordReply("n1", 0, 1, false, 0);
-    runRounds(1);
+    runRounds(10);
 
+    assertThat(selectLookupNodeId()).isEqualTo("n0");
+    assertThat(pingedIds).isEmpty();
     assertThat(countScans("n0")).isEqualTo(100);
   }
 
