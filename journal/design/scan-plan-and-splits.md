@@ -61,6 +61,10 @@ match it; they do not cover map keys and wide text. `ViewSnapshot`, a table of s
 and after evicting columns but not their indexes. It also builds every type in use on every segment, where no scan would, and fails if a class of index was never used.
 That last check showed that its first data never reached the time ranks.
 
+To test the test, the fixes of N700 and N790 were reverted. Its first version passed without that of N790, for four reasons: no check followed an eviction directly, its amounts had dictionary codes
+and so no base, its shards were idle and so never merged, and the smallest amount lay in the stripe by chance. It now fails without either fix, and passes 12 seeds (`-Dscan.seedCount=12`) with them.
+N663 needs concurrent loads, and stays with `GrowingDictionaryTest`.
+
 ## Figures and thresholds
 
 These moved here from the manual, and describe 0.1.4 unless changed since.

@@ -43,14 +43,14 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class IndexDifferentialTest {
   /** The third use of a shape builds its indexes, and later ones read them. */
-  private static final int REPETITION_COUNT = 5;
+  private static final int REPETITION_COUNT = 4;
 
   private static final List<List<Shard>> SHARD_LISTS =
       List.of(
           List.of(
               Shard.of(new BucketRange(0, 20_000)),
               Shard.of(new BucketRange(20_000, Buckets.BUCKET_COUNT))),
-          List.of(new Shard(BucketRange.ALL, 1, 2)));
+          List.of(ModelTable.STRIPE));
 
   /** Every implementation of {@link IndexType}. */
   private static final List<String> INDEX_CLASSES =
@@ -96,15 +96,21 @@ class IndexDifferentialTest {
                 "never"))) {
       model = opened;
       table = model.table;
+      table.service.setOwnedShards(
+          table.getSnapshot(), SHARD_LISTS.stream().flatMap(List::stream).toList(), List.of());
       model.appendRows(40_000, 0);
       model.appendRows(20_000, 40);
       model.appendRows(SegmentEncoder.MIN_LEVEL, 30_000, 2);
-      checkShapes("initial rows");
+      checkShapes("initial rows", REPETITION_COUNT);
       assertThat(listSegments()).anyMatch(Segment::isStored);
       for (Map.Entry<String, Runnable> change : listChanges()) {
         change.getValue().run();
-        model.appendRows(1 + random.nextInt(3000), random.nextBoolean() ? 100 : 2);
-        if (random.nextBoolean()) {
+        model.appendRows(1 + random.nextInt(2000), random.nextBoolean() ? 100 : 2);
+        model.appendRows(1 + random.nextInt(2000), 2);
+        checkShapes("eviction and " + change.getKey(), 1);
+        // Maintenance merges the loaded segments in memory, where columns get other layouts than
+        // from files.
+        if (random.nextInt(4) > 0) {
           table.advanceClock(Duration.ofSeconds(11));
           table.runMaintenance();
         }
@@ -112,8 +118,8 @@ class IndexDifferentialTest {
         if (random.nextBoolean()) {
           listSegments().forEach(segment -> IndexBuilder.buildIndexes(segment, usedIndexes));
         }
+        checkShapes(change.getKey() + " and maintenance", REPETITION_COUNT);
         evictBlocks();
-        checkShapes(change.getKey());
       }
     }
     assertThat(
@@ -163,11 +169,11 @@ class IndexDifferentialTest {
     }
   }
 
-  private void checkShapes(String change) {
+  private void checkShapes(String change, int repetitionCount) {
     for (List<Shard> shards : SHARD_LISTS) {
       for (Supplier<Query> shape : new ModelQueries(model, random, shards).listShapes()) {
         Query query = null;
-        for (int repetition = 0; repetition < REPETITION_COUNT; repetition++) {
+        for (int repetition = 0; repetition < repetitionCount; repetition++) {
           query = shape.get();
           checkRows(
               query,
@@ -175,6 +181,9 @@ class IndexDifferentialTest {
               "cached",
               change,
               shards);
+        }
+        if (repetitionCount == 1) {
+          continue;
         }
         if (random.nextBoolean()) {
           checkRows(query, executeInEngine(query.plan(), shards), "engine", change, shards);
@@ -210,7 +219,7 @@ class IndexDifferentialTest {
 
   private static void checkRows(
       Query query, List<List<Object>> rows, String path, String change, List<Shard> shards) {
-    // A sum of BIGINT is NUMERIC.
+    // A sum may be NUMERIC.
     List<List<Object>> normalizedRows =
         mapList(
             rows,

@@ -5,6 +5,7 @@ import static io.loglake.core.ShortLists.mapList;
 
 import com.google.common.base.Ascii;
 import io.loglake.cache.stored.SegmentEncoder;
+import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -35,6 +36,11 @@ final class ModelTable implements AutoCloseable {
   static final List<String> KINDS =
       List.of("view", "view", "view", "view", "view", "click", "click", "cart", "buy");
 
+  static final Shard STRIPE = new Shard(BucketRange.ALL, 1, 2);
+
+  /** The number of rows before pages multiply. */
+  private static final int INITIAL_ROW_COUNT = 90_000;
+
   private static final long START_MILLIS = 1_799_990_000_000L;
 
   /** The columns, whose names, types and field ids change. */
@@ -46,7 +52,7 @@ final class ModelTable implements AutoCloseable {
     CAMPAIGN(DataType.INTEGER),
     KIND(DataType.VARCHAR),
     PAGE(DataType.VARCHAR),
-    AMOUNT(DataType.INTEGER),
+    AMOUNT(DataType.createDecimal(9, 0)),
     ORDER_ID(DataType.BIGINT),
     URL(DataType.VARCHAR);
 
@@ -158,7 +164,7 @@ final class ModelTable implements AutoCloseable {
         new Column(
             old.fieldId(),
             old.name(),
-            DataType.BIGINT,
+            field == Field.AMOUNT ? DataType.createDecimal(18, 0) : DataType.BIGINT,
             true,
             false,
             null,
@@ -237,7 +243,10 @@ final class ModelTable implements AutoCloseable {
     }
     // Later rows add pages, which widens the codes, and have smaller amounts, which moves the base.
     int rowNumber = usedTimes.size();
-    long amountBase = getColumn(Field.AMOUNT).isWidened() ? -5_000_000_000L : -rowNumber / 10;
+    // A stripe that is loaded from files takes its base from the rows of all stripes.
+    long amountBase =
+        (getColumn(Field.AMOUNT).isWidened() ? -5_000_000_000L : -rowNumber / 10)
+            - (STRIPE.containsTime(time) ? 0 : 30_000);
     Map<Field, Object> row = new EnumMap<>(Field.class);
     row.put(Field.USER_ID, user == 0 ? null : (Object) user);
     row.put(Field.EVENT_TIME, time);
@@ -247,7 +256,10 @@ final class ModelTable implements AutoCloseable {
     row.put(Field.KIND, KINDS.get(random.nextInt((session & 16) == 0 ? 7 : KINDS.size())));
     row.put(
         Field.PAGE,
-        "page" + ((session & 32) == 0 ? session % 5 : random.nextInt(5 + rowNumber / 300)));
+        "page"
+            + ((session & 32) == 0 || user >= 1000
+                ? user % 5
+                : random.nextInt(Math.max(20, rowNumber - INITIAL_ROW_COUNT))));
     row.put(
         Field.AMOUNT,
         random.nextInt(20) == 0 ? (Object) (amountBase + random.nextInt(100_000)) : null);
