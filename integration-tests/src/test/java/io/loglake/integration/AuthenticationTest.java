@@ -33,9 +33,10 @@ final class AuthenticationTest {
       cluster.execute("CREATE USER ada PASSWORD 'secret'");
       String url = createUrl(cluster, "ada", "secret");
       try (Connection connection = SqlConnections.connect(url)) {
-        assertThat(fetchStatusCode(cluster, "/iceberg/v1/config", "Bearer ada:secret"))
+        assertThat(fetchStatusCode(cluster, "GET /iceberg/v1/config", "Bearer ada:secret"))
             .isEqualTo("200");
-        assertThat(fetchStatusCode(cluster, "/warehouse/file", S3_AUTHORIZATION)).isEqualTo("403");
+        assertThat(fetchStatusCode(cluster, "GET /warehouse/file", S3_AUTHORIZATION))
+            .isEqualTo("403");
 
         cluster
             .getLocalCluster()
@@ -50,11 +51,13 @@ final class AuthenticationTest {
                                 .getSQLState()),
                     executor.submit(() -> executeStatement(connection, "SELECT 1").sqlState()),
                     executor.submit(
-                        () -> fetchStatusCode(cluster, "/v1/query", "Bearer ada:secret")),
+                        () -> fetchStatusCode(cluster, "POST /v1/query", "Bearer ada:secret")),
                     executor.submit(
-                        () -> fetchStatusCode(cluster, "/iceberg/v1/config", "Bearer ada:secret")),
+                        () ->
+                            fetchStatusCode(
+                                cluster, "GET /iceberg/v1/config", "Bearer ada:secret")),
                     executor.submit(
-                        () -> fetchStatusCode(cluster, "/warehouse/file", S3_AUTHORIZATION))))
+                        () -> fetchStatusCode(cluster, "GET /warehouse/file", S3_AUTHORIZATION))))
             .map(Futures::await)
             .containsExactly("58030", "58030", "503", "503", "503");
         assertThat(cluster.queryRows("SELECT 1")).containsExactly("1");
@@ -74,7 +77,8 @@ final class AuthenticationTest {
                 .requireSuccess()
                 .strip())
         .isEqualTo("1");
-    assertThat(fetchStatusCode(cluster, "/iceberg/v1/config", "Bearer unicode_user:" + password))
+    assertThat(
+            fetchStatusCode(cluster, "GET /iceberg/v1/config", "Bearer unicode_user:" + password))
         .isEqualTo("200");
   }
 
@@ -85,16 +89,16 @@ final class AuthenticationTest {
   }
 
   /** Uses a socket, because the JDK's HTTP client cannot send a UTF-8 header. */
-  private static String fetchStatusCode(TestCluster cluster, String path, String authorization)
-      throws IOException {
+  private static String fetchStatusCode(
+      TestCluster cluster, String methodAndPath, String authorization) throws IOException {
     URI url = URI.create(cluster.getStatus().httpUrls().getFirst());
     try (Socket socket = new Socket(url.getHost(), url.getPort())) {
       socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
       socket
           .getOutputStream()
           .write(
-              "GET %s HTTP/1.1\r\nHost: %s\r\nAuthorization: %s\r\n\r\n"
-                  .formatted(path, url.getAuthority(), authorization)
+              "%s HTTP/1.1\r\nHost: %s\r\nContent-Length: 0\r\nAuthorization: %s\r\n\r\n"
+                  .formatted(methodAndPath, url.getAuthority(), authorization)
                   .getBytes(UTF_8));
       socket.getInputStream().skipNBytes("HTTP/1.1 ".length());
       return new String(socket.getInputStream().readNBytes(3), UTF_8);
