@@ -98,10 +98,12 @@ class IndexDifferentialTest {
       table = model.table;
       table.service.setOwnedShards(
           table.getSnapshot(), SHARD_LISTS.stream().flatMap(List::stream).toList(), List.of());
-      model.appendRows(40_000, 0);
+      // Level-0 files are loaded whole. They have too many order ids for codes, as a value index
+      // requires.
+      model.appendRows(50_000, 0);
       model.appendRows(20_000, 40);
-      model.appendRows(SegmentEncoder.MIN_LEVEL, 30_000, 2);
-      checkShapes("initial rows", REPETITION_COUNT);
+      model.appendRows(SegmentEncoder.MIN_LEVEL, 20_000, 2);
+      checkShapes("initial rows", 2 * REPETITION_COUNT);
       assertThat(listSegments()).anyMatch(Segment::isStored);
       for (Map.Entry<String, Runnable> change : listChanges()) {
         change.getValue().run();
