@@ -203,6 +203,7 @@ final class ReplicaRead {
             .keySet());
   }
 
+  /** The cause is the failure of a corrupt replica, if any, whose other ranges may be intact. */
   private synchronized LogLakeException createUnavailableError() {
     return new LogLakeException(
         ErrorCode.UNAVAILABLE,
@@ -210,6 +211,7 @@ final class ReplicaRead {
             .formatted(
                 request.path(),
                 Maps.transformValues(
-                    failuresByNodeId, failure -> String.valueOf(failure.getMessage()))));
+                    failuresByNodeId, failure -> String.valueOf(failure.getMessage()))),
+        listCorruptNodeIds().stream().findAny().map(failuresByNodeId::get).orElse(null));
   }
 }

@@ -1,5 +1,6 @@
 package io.loglake.format;
 
+import com.google.common.collect.Lists;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.storage.ObjectStore;
@@ -17,7 +18,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -77,21 +77,25 @@ public final class IndexRebuilder {
     Optional<SegmentSection.Content> sectionContent =
         sectionEncoder.encodeSection(
             columns, columns::getCompressedBytes, file.widestColumnBytes());
-    sectionContent.ifPresent(present -> present.parts().forEach(trailer::write));
+    List<ByteBuffer> parts = new ArrayList<>(List.of(ByteBuffer.wrap(content, 0, tailOffset)));
+    sectionContent.ifPresent(
+        present -> parts.addAll(Lists.transform(present.parts(), ByteBuffer::wrap)));
     Optional<SegmentSection> section =
         sectionContent.map(
             present ->
                 SegmentSection.locateContent(sectionEncoder.getVersion(), present, tailOffset));
+    int trailerOffset = Math.addExact(tailOffset, SegmentSection.getSizeBytes(section));
     SecondaryIndexes indexes =
         level == file.level()
             ? reader.getSecondaryIndexes()
-            : SecondaryIndexes.buildIndexes(columns, level, trailer, tailOffset, chunksEndOffset);
+            : SecondaryIndexes.buildIndexes(
+                columns, level, trailer, trailerOffset, chunksEndOffset);
     FileDirectory directory = reader.getDirectory();
     int footerBytes;
     try (PageCodec codec = PageCodec.acquire()) {
       footerBytes =
           DataFileWriter.writeTail(
-              List.of(ByteBuffer.wrap(content, 0, tailOffset)),
+              Lists.transform(parts, ByteBuffer::duplicate),
               trailer,
               checksum ->
                   new FileDirectory(
@@ -101,14 +105,15 @@ public final class IndexRebuilder {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    byte[] copy = Arrays.copyOf(content, Math.addExact(tailOffset, trailer.size()));
-    System.arraycopy(trailer.getArray(), 0, copy, tailOffset, trailer.size());
+    ByteBuffer copy = ByteBuffer.allocate(Math.addExact(trailerOffset, trailer.size()));
+    parts.forEach(copy::put);
+    copy.put(trailer.getArray(), 0, trailer.size());
     return new EncodedFile(
         new DataFile(
             pathAllocator.get(),
             level,
             file.rowCount(),
-            copy.length,
+            copy.capacity(),
             footerBytes,
             file.buckets(),
             file.times(),
@@ -117,7 +122,7 @@ public final class IndexRebuilder {
             file.widestColumnBytes(),
             sectionEncoder.getVersion(),
             SegmentSection.getSizeBytes(section)),
-        copy);
+        copy.array());
   }
 
   private FileMetaData readFooter() {

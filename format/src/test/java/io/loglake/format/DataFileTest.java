@@ -25,13 +25,16 @@ import io.loglake.core.vector.MapVector;
 import io.loglake.core.vector.Vectors;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -40,6 +43,24 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class DataFileTest {
+  /** Every reader must ignore a section whose version it does not know. */
+  private static final SegmentSection.Encoder FILLER_ENCODER =
+      new SegmentSection.Encoder() {
+        @Override
+        public int getVersion() {
+          return 99;
+        }
+
+        @Override
+        public Optional<SegmentSection.Content> encodeSection(
+            FilePages pages, ToLongFunction<Column> chunkBytes, int widestColumnBytes) {
+          return Optional.of(
+              new SegmentSection.Content(
+                  new byte[] {1, 2},
+                  List.of("PAR1".getBytes(StandardCharsets.US_ASCII), new byte[999])));
+        }
+      };
+
   private final MemoryObjectStore store = new MemoryObjectStore();
 
   static LongStream listSeeds() {
@@ -56,7 +77,7 @@ class DataFileTest {
   static EncodedFile writeFile(RandomTable table, long seed) {
     if (table.isClustered && seed % 2 == 1) {
       return new IndexRebuilder(DataFileWriter.writeFile(table.schema, 1, "source", table.batches))
-          .tryCopyFile(table.schema, 2, SegmentSection.Encoder.NONE, () -> "file");
+          .tryCopyFile(table.schema, 2, FILLER_ENCODER, () -> "file");
     }
     if (table.isClustered || seed % 2 == 0) {
       return DataFileWriter.writeFile(
@@ -73,7 +94,7 @@ class DataFileTest {
           List.of(Vectors.createBatch(table.types, table.sortedRows.subList(start, end))),
           IntStream.range(0, end - start).toArray());
     }
-    return writer.finishFile("file");
+    return writer.finishFile("file", seed % 4 == 1 ? FILLER_ENCODER : SegmentSection.Encoder.NONE);
   }
 
   static RandomTable createTable(long seed) {

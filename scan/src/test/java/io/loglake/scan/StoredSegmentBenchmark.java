@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import io.loglake.cache.shard.TableCache;
 import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.cache.stored.SegmentVerifier;
+import io.loglake.core.Json;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
@@ -56,8 +57,8 @@ import java.util.stream.Stream;
 
 /**
  * Compares the CPU time of scans of one week of daily files with and without stored segments.
- * Arguments: a directory for the nodes, a table profile, a pattern of the scans to run, and a
- * pattern of the measurements.
+ * Arguments: a directory that keeps the files for later runs, a table profile, a pattern of the
+ * scans to run, and a pattern of the measurements.
  */
 public final class StoredSegmentBenchmark {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -110,7 +111,15 @@ public final class StoredSegmentBenchmark {
             new TestTable(
                 profile.getSchema(), Files.createTempDirectory(directory, "node"), settings)) {
       StoredSegmentBenchmark benchmark = new StoredSegmentBenchmark(profile);
-      benchmark.fillTables(plain, stored);
+      Path files = directory.resolve(profile.toString());
+      if (Files.exists(files)) {
+        readFiles(plain, files.resolve("pages"));
+        readFiles(stored, files.resolve("stored"));
+      } else {
+        benchmark.fillTables(plain, stored);
+        saveFiles(plain, files.resolve("pages"));
+        saveFiles(stored, files.resolve("stored"));
+      }
       List<Measurement> measurements =
           Stream.of(
                   new Measurement("streamed", plain, StreamingPolicy.ALWAYS, _ -> {}),
@@ -177,10 +186,29 @@ public final class StoredSegmentBenchmark {
     long startNanos = THREADS.getCurrentThreadCpuTime();
     DataFileWriter writer = new DataFileWriter(table.schema, LEVEL);
     writer.appendRows(rows, RowSorter.sortRows(table.schema, rows));
-    EncodedFile encoded = writer.finishFile("data/" + table.getSnapshot().version(), encoder);
+    EncodedFile encoded = writer.finishFile(table.getSnapshot().version() + ".parquet", encoder);
     nanos.add(THREADS.getCurrentThreadCpuTime() - startNanos);
     table.store.writeObject(encoded.file().path(), encoded.content()).join();
     table.commitChange(TableChange.Operation.APPEND, List.of(encoded.file()), List.of());
+  }
+
+  private static void saveFiles(TestTable table, Path directory) throws IOException {
+    Files.createDirectories(directory);
+    Files.write(directory.resolve("files.json"), Json.encode(table.getSnapshot().files()));
+    for (DataFile file : table.getSnapshot().files()) {
+      Files.write(directory.resolve(file.path()), table.store.readObject(file.path()).join());
+    }
+  }
+
+  private static void readFiles(TestTable table, Path directory) throws IOException {
+    for (DataFile file :
+        Json.decode(Files.readAllBytes(directory.resolve("files.json")), DataFile[].class)) {
+      table
+          .store
+          .writeObject(file.path(), Files.readAllBytes(directory.resolve(file.path())))
+          .join();
+      table.commitChange(TableChange.Operation.APPEND, List.of(file), List.of());
+    }
   }
 
   private static double computeRowBytes(TestTable table) {
@@ -300,6 +328,7 @@ public final class StoredSegmentBenchmark {
     measurement.preparation.accept(table);
     table.store.readBytes.set(0);
     Map<Long, Long> startNanos = readThreadCpuNanos();
+    long ownStartNanos = THREADS.getCurrentThreadCpuTime();
     QueryContext context = new SimpleQueryContext();
     var _ =
         Engine.execute(
@@ -308,11 +337,13 @@ public final class StoredSegmentBenchmark {
                     table.getSnapshot(), shards, context, measurement.policy),
                 context)
             .readAll();
-    return readThreadCpuNanos().entrySet().stream()
-            .mapToDouble(
-                entry ->
-                    Math.max(0, entry.getValue() - startNanos.getOrDefault(entry.getKey(), 0L)))
-            .sum()
+    long ownNanos = THREADS.getCurrentThreadCpuTime() - ownStartNanos;
+    return (ownNanos
+            + readThreadCpuNanos().entrySet().stream()
+                .mapToDouble(
+                    entry ->
+                        Math.max(0, entry.getValue() - startNanos.getOrDefault(entry.getKey(), 0L)))
+                .sum())
         / table.getSnapshot().getRowCount();
   }
 
@@ -323,8 +354,10 @@ public final class StoredSegmentBenchmark {
         .toList();
   }
 
+  /** Returns the CPU time of each other thread. */
   private static Map<Long, Long> readThreadCpuNanos() {
     return Arrays.stream(THREADS.getAllThreadIds())
+        .filter(id -> id != Thread.currentThread().threadId())
         .boxed()
         .collect(Collectors.toMap(id -> id, THREADS::getThreadCpuTime));
   }

@@ -2,6 +2,7 @@ package io.loglake.cache.column;
 
 import io.loglake.cache.block.NativeArray;
 import io.loglake.cache.block.NativeMemory;
+import io.loglake.cache.block.VectorPacker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 
@@ -12,6 +13,8 @@ import java.lang.foreign.ValueLayout;
 final class PackedIntegers implements AutoCloseable {
   /** This many bits fit a word that starts at any bit of a byte. */
   private static final int MAX_GROUP_BITS = 56;
+
+  private static final int MIN_VECTOR_COUNT = 128;
 
   private final int bits;
   private final int expectedSize;
@@ -47,9 +50,19 @@ final class PackedIntegers implements AutoCloseable {
       size += count;
       return;
     }
+    int start = 0;
+    if (count >= MIN_VECTOR_COUNT && VectorPacker.findPacker(bits) instanceof VectorPacker packer) {
+      // The vectors start at a byte.
+      int first = -size & (Byte.SIZE - 1);
+      appendGroups(values, 0, first, 1);
+      start = first + ((count - first) & -VectorPacker.GROUP_SIZE);
+      packer.packValues(values, first, start, bytes.getAddress() + getSizeBytes());
+      size += start - first;
+    }
     int groupSize = 4 * bits <= MAX_GROUP_BITS ? 4 : 2 * bits <= MAX_GROUP_BITS ? 2 : 1;
-    appendGroups(values, 0, count & -groupSize, groupSize);
-    appendGroups(values, count & -groupSize, count, 1);
+    int end = start + ((count - start) & -groupSize);
+    appendGroups(values, start, end, groupSize);
+    appendGroups(values, end, count, 1);
   }
 
   /** Adds {@code count} integers of {@code width} ints each, and may overwrite them. */

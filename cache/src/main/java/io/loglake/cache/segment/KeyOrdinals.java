@@ -19,7 +19,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 
 /**
  * Numbers the bucket keys of one shard densely, so that kernels index arrays by key across
@@ -147,8 +146,10 @@ public final class KeyOrdinals {
   private void assignTextKeys(TextKeyColumn keys, int[] ordinalByRun) {
     int[] ordinalByKey = new int[keys.getKeyCount()];
     for (int start = 0; start < ordinalByKey.length; start += BATCH_SIZE) {
-      int[] indexes =
-          IntStream.range(start, Math.min(ordinalByKey.length, start + BATCH_SIZE)).toArray();
+      int[] indexes = new int[Math.min(BATCH_SIZE, ordinalByKey.length - start)];
+      for (int index = 0; index < indexes.length; index++) {
+        indexes[index] = start + index;
+      }
       System.arraycopy(
           insertKeys(keys.readPackedKeys(indexes, indexes.length)),
           0,
@@ -161,21 +162,31 @@ public final class KeyOrdinals {
     }
   }
 
+  /** Looks up each key once, however many runs it has. */
   private void assignNumberKeys(FixedColumn keys, int[] ordinalByRun) {
+    long[] values = new long[Math.min(BATCH_SIZE, ordinalByRun.length) + 1];
     for (int start = 0; start < ordinalByRun.length; start += BATCH_SIZE) {
-      long[] values = new long[Math.min(BATCH_SIZE, ordinalByRun.length - start)];
-      boolean[] nulls = new boolean[values.length];
-      for (int index = 0; index < values.length; index++) {
-        long stored = keys.getRunValue(start + index);
-        nulls[index] = stored == 0;
-        values[index] = keys.getBase() + stored;
+      int end = Math.min(ordinalByRun.length, start + BATCH_SIZE);
+      int keyCount = 0;
+      long previous = ~keys.getRunValue(start);
+      for (int run = start; run < end; run++) {
+        long stored = keys.getRunValue(run);
+        values[keyCount] = keys.getBase() + stored;
+        // Adds 1 for a new key, without a branch.
+        keyCount += (int) (((stored - previous) | (previous - stored)) >>> 63);
+        ordinalByRun[run] = keyCount - 1;
+        previous = stored;
       }
-      System.arraycopy(
-          insertKeys(new LongVector(values, nulls, values.length)),
-          0,
-          ordinalByRun,
-          start,
-          values.length);
+      // NULL sorts first.
+      boolean[] nulls = null;
+      if (keys.getRunValue(start) == 0) {
+        nulls = new boolean[keyCount];
+        nulls[0] = true;
+      }
+      int[] ordinals = insertKeys(new LongVector(values, nulls, keyCount));
+      for (int run = start; run < end; run++) {
+        ordinalByRun[run] = ordinals[ordinalByRun[run]];
+      }
     }
   }
 }

@@ -45,7 +45,7 @@ public final class SegmentEncoder implements SegmentSection.Encoder {
   private static final int MAX_COLUMN_BYTES = 1024;
 
   /** A key of a map is queried less often than a column, so it ranks as if it were larger. */
-  private static final int MAP_KEY_SIZE_FACTOR = 4;
+  private static final int MAP_KEY_SIZE_FACTOR = 8;
 
   private static final int MAP_SAMPLE_PAGE_ROWS = 512;
   private static final int MAX_MAP_KEY_COUNT = 8;

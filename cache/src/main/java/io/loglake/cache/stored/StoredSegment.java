@@ -1,5 +1,6 @@
 package io.loglake.cache.stored;
 
+import com.google.common.base.Throwables;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -56,7 +57,7 @@ public final class StoredSegment {
       reader.accept(openSection());
       return wasRebuilt;
     } catch (LogLakeException failure) {
-      if (failure.getErrorCode() != ErrorCode.DATA_CORRUPTED || wasRebuilt) {
+      if (wasRebuilt || !isCausedByCorruption(failure)) {
         throw failure;
       }
       reader.accept(rebuildSection(schema, priority, failure));
@@ -70,6 +71,15 @@ public final class StoredSegment {
     return open == null
         ? 0
         : open.estimateHeapBytes() + (isRebuilt ? file.getFile().segmentBytes() : 0);
+  }
+
+  /** A store that finds only corrupt replicas of a range reports it as unavailable. */
+  private static boolean isCausedByCorruption(LogLakeException failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof LogLakeException known
+                    && known.getErrorCode() == ErrorCode.DATA_CORRUPTED);
   }
 
   private synchronized Section openSection() {
