@@ -34,7 +34,7 @@ public final class SegmentEncoder implements SegmentSection.Encoder {
   public static final int MIN_ROWS = 16_384;
 
   /** The size limit of the stored fields, over that of the file's column chunks. */
-  private static final double FIELD_BUDGET = 0.14;
+  private static final double FIELD_BUDGET = 0.15;
 
   /** The same for the runs, positions, times and keys, without which there is no segment. */
   private static final double ORDER_BUDGET = 0.5;
