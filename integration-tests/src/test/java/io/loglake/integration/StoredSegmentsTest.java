@@ -59,6 +59,8 @@ class StoredSegmentsTest {
                   () -> listFiles(connection),
                   files -> files.size() == 1 && SegmentEncoder.hasSegment(files.getFirst()))
               .getFirst();
+      assertThat(cluster.queryRows("SELECT segment_bytes FROM system.files"))
+          .containsExactly(Integer.toString(file.segmentBytes()));
       String httpUrl = cluster.getStatus().httpUrls().getFirst();
       String[] verification = {
         "verify", "--dir", cluster.getDirectory().toString(), "--table", "events"

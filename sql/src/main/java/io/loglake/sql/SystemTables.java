@@ -86,7 +86,7 @@ final class SystemTables {
                                             entry.getValue().topicId()))));
     schema.defineTable(
         "files",
-        "table_name text, path text, compaction_level int4, row_count int8, size_bytes int8, bucket_start int4, bucket_end int4, min_time timestamp, max_time timestamp",
+        "table_name text, path text, compaction_level int4, row_count int8, size_bytes int8, bucket_start int4, bucket_end int4, min_time timestamp, max_time timestamp, segment_bytes int8",
         Dependency.CONTENTS.withReplayCheck(),
         environment ->
             environment.listReadableTables().stream()
@@ -104,7 +104,8 @@ final class SystemTables {
                                         file.buckets().start(),
                                         file.buckets().end(),
                                         toTimestamp(file.times().minMillis()),
-                                        toTimestamp(file.times().maxMillis())))));
+                                        toTimestamp(file.times().maxMillis()),
+                                        (long) file.segmentBytes()))));
     schema.defineTable(
         "tables",
         "table_name text, table_oid oid, row_count int8, file_count int8, size_bytes int8, rejected_count int8, last_commit_at timestamptz, max_time timestamp, options map",

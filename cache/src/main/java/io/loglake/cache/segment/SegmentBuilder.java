@@ -246,7 +246,8 @@ public final class SegmentBuilder {
   /**
    * Returns the structure to build from a stored segment, with the runs first, and acquires the
    * part that the load reads. Many scans need no times although they have a time range, and most
-   * need no positions, so a scan gets those only on request.
+   * need no positions, so a scan gets those only on request. So does a load without a score, whose
+   * blocks are evicted first.
    */
   private Set<Structure> selectStructures(
       List<Column> columns, boolean readsPages, ReadPriority priority) {
@@ -257,9 +258,10 @@ public final class SegmentBuilder {
               || structure == Structure.RUNS
               || (structure == Structure.SOURCE_ROWS && readsPages);
       boolean isExpected =
-          priority != ReadPriority.SCAN
-              || (structure == Structure.KEYS
-                  && columns.contains(schema.getColumn(schema.bucketFieldId())));
+          priority == ReadPriority.SCAN
+              ? structure == Structure.KEYS
+                  && columns.contains(schema.getColumn(schema.bucketFieldId()))
+              : structure == Structure.KEYS || score > 0;
       if (isRead ? !tryAcquire(structure) : isExpected && !segment.blocks.contains(structure)) {
         structures.add(structure);
       }

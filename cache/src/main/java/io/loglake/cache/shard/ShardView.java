@@ -42,6 +42,9 @@ public final class ShardView {
 
   private volatile long lastUseMillis;
 
+  /** A stored segment loads its times apart from its other blocks. */
+  private record ReadAhead(Segment segment, boolean isOfTimes) {}
+
   public ShardView(ShardCache shard, List<FileSet> fileSets, boolean hasReplacedFiles) {
     this(
         shard,
@@ -204,7 +207,7 @@ public final class ShardView {
   private static List<SegmentReader> openReaders(
       List<Segment> selected, List<Column> expectedColumns, TimeRange times, ReadContext context) {
     List<SegmentReader> readers = new ArrayList<>(selected.size());
-    Set<Segment> requested = new HashSet<>();
+    Set<ReadAhead> requested = new HashSet<>();
     ShardReservation reservation = new ShardReservation(selected, expectedColumns, times);
     for (Segment segment : selected) {
       int next = readers.size() + 1;
@@ -232,7 +235,7 @@ public final class ShardView {
    */
   private static void readAhead(
       List<Segment> later,
-      Set<Segment> requested,
+      Set<ReadAhead> requested,
       BlockKey blockKey,
       List<Column> columns,
       TimeRange times,
@@ -253,7 +256,10 @@ public final class ShardView {
                 || segment.getBlocks().isInSharedScan()
                 || segment.getTable().getBlocks().hasFreeMemory()
                 || segment.getTable().getBlocks().hasFreeDisk();
-        if (isKept && requested.add(segment)) {
+        if (isKept
+            && requested.add(
+                new ReadAhead(
+                    segment, segment.isStored() && blockKey == BlockKey.Structure.TIMES))) {
           segment
               .getTable()
               .getLoader()
