@@ -70,9 +70,10 @@ public final class StoredSegmentBenchmark {
   private static final int SHARD_COUNT = Integer.getInteger("scan.shardCount", 4);
   private static final int LEVEL = 3;
   private static final int ROUND_COUNT = 3;
-  private static final int TIMED_COUNT = 5;
+  private static final int TIMED_COUNT = 3;
   private static final Duration WARM_UP_TIME =
-      Duration.ofSeconds(Long.getLong("scan.warmUpSeconds", 8));
+      Duration.ofSeconds(Long.getLong("scan.warmUpSeconds", 60));
+  private static final Duration TURN_TIME = Duration.ofMillis(500);
 
   private final TableProfile profile;
   private final List<Shard> shards =
@@ -133,8 +134,16 @@ public final class StoredSegmentBenchmark {
                   new Measurement("stored/warm", stored, StreamingPolicy.NEVER, _ -> {}))
               .filter(measurement -> measurement.name.matches(arguments[3]))
               .toList();
-      Maps.filterKeys(benchmark.createPlans(), name -> name.matches(arguments[2]))
-          .forEach((name, plan) -> benchmark.measurePlan(name, plan, measurements));
+      Map<String, PlanNode> plans =
+          Maps.filterKeys(benchmark.createPlans(), name -> name.matches(arguments[2]));
+      long endNanos = System.nanoTime() + WARM_UP_TIME.toNanos();
+      while (!plans.isEmpty() && System.nanoTime() - endNanos < 0) {
+        plans
+            .values()
+            .forEach(
+                plan -> measurements.forEach(measurement -> benchmark.warmUp(plan, measurement)));
+      }
+      plans.forEach((name, plan) -> benchmark.measurePlan(name, plan, measurements));
     }
   }
 
@@ -278,16 +287,20 @@ public final class StoredSegmentBenchmark {
         Plans.aggregate(plans.scan(List.of(isChannel)), List.of(region), measures));
   }
 
+  private void warmUp(PlanNode plan, Measurement measurement) {
+    long endNanos = System.nanoTime() + TURN_TIME.toNanos();
+    while (System.nanoTime() - endNanos < 0) {
+      var _ = measureScan(plan, measurement);
+    }
+  }
+
   /** Alternates between the measurements, and prints the median of each round. */
   private void measurePlan(String name, PlanNode plan, List<Measurement> measurements) {
     Map<Measurement, List<String>> results = new LinkedHashMap<>();
     Set<Map<List<Object>, Long>> answers = new HashSet<>();
     for (int round = 0; round < ROUND_COUNT; round++) {
       for (Measurement measurement : measurements) {
-        long endNanos = System.nanoTime() + WARM_UP_TIME.toNanos() / (round == 0 ? 1 : 8);
-        while (System.nanoTime() - endNanos < 0) {
-          var _ = measureScan(plan, measurement);
-        }
+        warmUp(plan, measurement);
         double[] nanos =
             DoubleStream.generate(() -> measureScan(plan, measurement))
                 .limit(TIMED_COUNT)
