@@ -106,12 +106,15 @@ final class TextTable extends ValueTable {
       offsets[index + 1] = Math.addExact(offsets[index], getEnd(codes[index]) - starts[index]);
     }
     byte[] bytes = new byte[offsets[count]];
-    for (int index = 0; index < count; index++) {
+    for (int start = 0, end = 1; start < count; start = end++) {
+      while (end < count && codes[end] == codes[end - 1] + 1) {
+        end++;
+      }
       NativeMemory.copyBytes(
-          values.getAddress() + starts[index],
+          values.getAddress() + starts[start],
           bytes,
-          offsets[index],
-          offsets[index + 1] - offsets[index]);
+          offsets[start],
+          offsets[end] - offsets[start]);
     }
     return new BytesVector(bytes, offsets, findNulls(codes, count), count);
   }

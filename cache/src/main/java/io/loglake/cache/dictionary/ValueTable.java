@@ -39,6 +39,7 @@ public abstract sealed class ValueTable permits NumberTable, TextTable {
 
   private static final int MIN_SLOT_COUNT = 64;
   private static final int BATCH_SIZE = 256;
+  private static final int[] BATCH_POSITIONS = IntStream.range(0, BATCH_SIZE).toArray();
 
   final NativeArray values = new NativeArray();
 
@@ -95,12 +96,16 @@ public abstract sealed class ValueTable permits NumberTable, TextTable {
     if (runShared(() -> lookUpValues(source, codes))) {
       return true;
     }
-    long stamp = lock.writeLock();
-    try {
-      return !isSealed && insertMissing(source, codes, maxSize);
-    } finally {
-      finishWrite(stamp);
-    }
+    return insertMissing(source, codes, maxSize);
+  }
+
+  /**
+   * As {@link #insertValues}, but looks up and inserts in one pass under the exclusive lock. That
+   * is quicker if many values are new.
+   */
+  public int @Nullable [] insertExclusively(ColumnVector source, int maxSize) {
+    int[] codes = new int[source.size()];
+    return insertMissing(source, codes, maxSize) ? codes : null;
   }
 
   /** Returns the flat values of {@code codes[0..count)}. */
@@ -169,17 +174,12 @@ public abstract sealed class ValueTable permits NumberTable, TextTable {
 
   /** Fills the zeroed {@code codes}, and returns whether every value has one. */
   boolean lookUpValues(ColumnVector source, int[] codes) {
-    int[] positions = listNonNullPositions(source);
+    int[] positions = listUnknownPositions(source, codes);
     long[] hashes = new long[Math.min(BATCH_SIZE, positions.length)];
     int[] candidates = new int[hashes.length];
     int foundCount = 0;
     for (int start = 0; start < positions.length && size > 0; start += BATCH_SIZE) {
-      int count = hashBatch(source, positions, start, hashes);
-      for (int index = 0; index < count; index++) {
-        int content = getSlot(getFirstSlot(hashes[index]));
-        candidates[index] = hasHash(content, hashes[index]) ? content & slotMask : 0;
-      }
-      prefetchValues(candidates, count);
+      int count = prefetchBatch(source, positions, start, hashes, candidates);
       for (int index = 0; index < count; index++) {
         int position = positions[start + index];
         codes[position] = getSlot(findSlot(source, position, hashes[index])) & slotMask;
@@ -200,14 +200,15 @@ public abstract sealed class ValueTable permits NumberTable, TextTable {
     return (int) (hash >>> Long.numberOfLeadingZeros(slotMask));
   }
 
-  private static int[] listNonNullPositions(ColumnVector source) {
+  /** Returns the positions of the values that are not NULL and have no code yet. */
+  private static int[] listUnknownPositions(ColumnVector source, int[] codes) {
     boolean[] nulls =
         source instanceof BytesVector text ? text.nulls() : ((LongVector) source).nulls();
     int[] positions = new int[source.size()];
     int count = 0;
     for (int position = 0; position < positions.length; position++) {
       positions[count] = position;
-      count += nulls != null && nulls[position] ? 0 : 1;
+      count += nulls != null && nulls[position] ? 0 : 1 - Integer.signum(codes[position]);
     }
     return Arrays.copyOf(positions, count);
   }
@@ -217,25 +218,68 @@ public abstract sealed class ValueTable permits NumberTable, TextTable {
     return ((slotContent ^ (int) hash) & ~slotMask) == 0;
   }
 
+  /** Fills those {@code codes} that are 0, and returns whether every value has one. */
   private boolean insertMissing(ColumnVector source, int[] codes, int maxSize) {
-    for (int position = 0; position < source.size(); position++) {
-      if (codes[position] != 0 || source.isNull(position)) {
-        continue;
-      }
-      if (size >= computeCapacity(slotMask + 1) && size < MAX_SIZE) {
-        rebuildSlots(size);
-      }
-      long hash = hashValue(source, position);
-      int slot = findSlot(source, position, hash);
-      if (getSlot(slot) == 0) {
-        if (size >= maxSize || !appendValue(source, position)) {
+    int[] positions = listUnknownPositions(source, codes);
+    long[] hashes = new long[Math.min(BATCH_SIZE, positions.length)];
+    int[] candidates = new int[hashes.length];
+    long stamp = lock.writeLock();
+    try {
+      if (size == 0 && positions.length > 0) {
+        if (isSealed) {
           return false;
         }
-        setSlot(slot, hash, ++size);
+        rebuildSlots(0);
       }
-      codes[position] = getSlot(slot) & slotMask;
+      for (int start = 0; start < positions.length; start += BATCH_SIZE) {
+        int count = prefetchBatch(source, positions, start, hashes, candidates);
+        for (int index = 0; index < count; index++) {
+          int position = positions[start + index];
+          codes[position] = insertValue(source, position, hashes[index], maxSize);
+          if (codes[position] == 0) {
+            return false;
+          }
+        }
+      }
+      return true;
+    } finally {
+      finishWrite(stamp);
     }
-    return true;
+  }
+
+  /** Returns the code of a value, or 0 if it is new and does not fit. */
+  private int insertValue(ColumnVector source, int position, long hash, int maxSize) {
+    int slot = findSlot(source, position, hash);
+    if (getSlot(slot) != 0) {
+      return getSlot(slot) & slotMask;
+    }
+    if (isSealed || size >= maxSize) {
+      return 0;
+    }
+    if (size >= computeCapacity(slotMask + 1) && size < MAX_SIZE) {
+      rebuildSlots(size);
+      slot = findSlot(source, position, hash);
+    }
+    if (!appendValue(source, position)) {
+      return 0;
+    }
+    setSlot(slot, hash, ++size);
+    return size;
+  }
+
+  /** As {@link #hashBatch}, and also loads the value in the first slot of each hash. */
+  private int prefetchBatch(
+      ColumnVector source, int[] positions, int start, long[] hashes, int[] candidates) {
+    int count = hashBatch(source, positions, start, hashes);
+    for (int index = 0; index < count; index++) {
+      int content = getSlot(getFirstSlot(hashes[index]));
+      candidates[index] = hasHash(content, hashes[index]) ? content & slotMask : 0;
+    }
+    // An empty table has no memory for values.
+    if (size > 0) {
+      prefetchValues(candidates, count);
+    }
+    return count;
   }
 
   /** Returns the slot that has the code of a value, or the empty slot for it. */
@@ -281,10 +325,17 @@ public abstract sealed class ValueTable permits NumberTable, TextTable {
     slots.asSegment().fill((byte) 0);
     slotMask = slotCount - 1;
     long[] hashes = new long[BATCH_SIZE];
+    int[] codes = new int[BATCH_SIZE];
     for (int first = 1; first <= maxCode; first += BATCH_SIZE) {
       int count = Math.min(BATCH_SIZE, maxCode + 1 - first);
-      int[] codes = IntStream.range(first, first + count).toArray();
-      hashBatch(readValues(codes, count), IntStream.range(0, count).toArray(), 0, hashes);
+      for (int index = 0; index < count; index++) {
+        codes[index] = first + index;
+      }
+      hashBatch(
+          readValues(codes, count),
+          count == BATCH_SIZE ? BATCH_POSITIONS : Arrays.copyOf(BATCH_POSITIONS, count),
+          0,
+          hashes);
       for (int index = 0; index < count; index++) {
         int slot = getFirstSlot(hashes[index]);
         while (getSlot(slot) != 0) {

@@ -98,7 +98,7 @@ public final class KeyOrdinals {
   }
 
   private int[] insertKeys(ColumnVector keys) {
-    int[] ordinals = table.insertValues(keys, budget.isExhausted() ? 0 : ValueTable.MAX_SIZE);
+    int[] ordinals = table.insertExclusively(keys, budget.isExhausted() ? 0 : ValueTable.MAX_SIZE);
     if (ordinals == null) {
       throw new LogLakeException(
           ErrorCode.OUT_OF_MEMORY,
