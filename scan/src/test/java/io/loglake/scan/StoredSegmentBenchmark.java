@@ -42,6 +42,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,7 +53,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -68,6 +68,10 @@ public final class StoredSegmentBenchmark {
   private static final int FILE_COUNT = Integer.getInteger("scan.fileCount", 7);
   private static final int FILE_ROWS = Integer.getInteger("scan.fileRows", 864_000);
   private static final int SHARD_COUNT = Integer.getInteger("scan.shardCount", 4);
+
+  /** If above 1, the shards are the time stripes of the largest bucket. */
+  private static final int STRIPE_COUNT = Integer.getInteger("scan.stripeCount", 1);
+
   private static final int LEVEL = 3;
   private static final int ROUND_COUNT = 3;
   private static final int TIMED_COUNT = 3;
@@ -76,12 +80,7 @@ public final class StoredSegmentBenchmark {
   private static final Duration TURN_TIME = Duration.ofMillis(500);
 
   private final TableProfile profile;
-  private final List<Shard> shards =
-      IntStream.range(0, SHARD_COUNT)
-          .map(index -> index * Buckets.BUCKET_COUNT / SHARD_COUNT)
-          .mapToObj(
-              start -> Shard.of(new BucketRange(start, start + Buckets.BUCKET_COUNT / SHARD_COUNT)))
-          .toList();
+  private final List<Shard> shards = new ArrayList<>();
   private final LongAdder plainWriteNanos = new LongAdder();
   private final LongAdder storedWriteNanos = new LongAdder();
 
@@ -121,6 +120,7 @@ public final class StoredSegmentBenchmark {
         saveFiles(plain, files.resolve("pages"));
         saveFiles(stored, files.resolve("stored"));
       }
+      benchmark.addShards(plain.getSnapshot().files().getFirst());
       List<Measurement> measurements =
           Stream.of(
                   new Measurement("streamed", plain, StreamingPolicy.ALWAYS, _ -> {}),
@@ -144,6 +144,22 @@ public final class StoredSegmentBenchmark {
                 plan -> measurements.forEach(measurement -> benchmark.warmUp(plan, measurement)));
       }
       plans.forEach((name, plan) -> benchmark.measurePlan(name, plan, measurements));
+    }
+  }
+
+  private void addShards(DataFile file) {
+    if (STRIPE_COUNT > 1) {
+      int bucket =
+          Collections.max(file.hotBucketRowCounts().entrySet(), Map.Entry.comparingByValue())
+              .getKey();
+      for (int stripe = 0; stripe < STRIPE_COUNT; stripe++) {
+        shards.add(new Shard(new BucketRange(bucket, bucket + 1), stripe, STRIPE_COUNT));
+      }
+      return;
+    }
+    int width = Buckets.BUCKET_COUNT / SHARD_COUNT;
+    for (int start = 0; start < Buckets.BUCKET_COUNT; start += width) {
+      shards.add(Shard.of(new BucketRange(start, start + width)));
     }
   }
 
