@@ -96,20 +96,24 @@ public final class BlockAdmission {
 
   private synchronized Reservation addRequest(Map<BlockId, Long> sizeByBlock, Object share) {
     if (grantedThreads.contains(Thread.currentThread())) {
-      Reservation nested = new Reservation(sizeByBlock, currentRound, nextSequence++);
+      Reservation nested = new Reservation(sizeByBlock, share, currentRound, nextSequence++);
       addBlocks(nested);
       nested.isGranted.complete(true);
       return nested;
     }
     long round = lastRoundByShare.merge(share, currentRound, (lastRound, _) -> lastRound + 1);
-    Reservation reservation = new Reservation(sizeByBlock, round, nextSequence++);
+    Reservation reservation = new Reservation(sizeByBlock, share, round, nextSequence++);
     waiting.add(reservation);
     return reservation;
   }
 
   private void releaseReservation(Reservation reservation) {
     synchronized (this) {
-      waiting.remove(reservation);
+      if (waiting.remove(reservation)) {
+        // Otherwise the share's canceled scans would delay its later ones without a bound.
+        lastRoundByShare.computeIfPresent(
+            reservation.share, (_, lastRound) -> lastRound > currentRound ? lastRound - 1 : null);
+      }
       removeBlocks(reservation);
     }
     grantRequests();
@@ -174,14 +178,16 @@ public final class BlockAdmission {
 
   private static final class Reservation {
     final Map<BlockId, Long> sizeByBlock;
+    final Object share;
     final long round;
     final long sequence;
     final Thread thread = Thread.currentThread();
     final CompletableFuture<Boolean> isGranted = new CompletableFuture<>();
     long grantNanos;
 
-    Reservation(Map<BlockId, Long> sizeByBlock, long round, long sequence) {
+    Reservation(Map<BlockId, Long> sizeByBlock, Object share, long round, long sequence) {
       this.sizeByBlock = sizeByBlock;
+      this.share = share;
       this.round = round;
       this.sequence = sequence;
     }

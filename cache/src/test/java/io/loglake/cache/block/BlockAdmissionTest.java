@@ -83,6 +83,27 @@ class BlockAdmissionTest {
     assertThat(startScan("user", createBlock(50))).isDone();
   }
 
+  @Test
+  void chargesAShareNoRoundForItsCanceledScans() {
+    Runnable release = startScan("batch", createBlock(100)).join();
+    for (int index = 0; index < 50; index++) {
+      assertThatThrownBy(
+              () ->
+                  admission.reserveBlocks(
+                      createBlock(100), "analyst", BlockAdmissionTest::cancelScan))
+          .isInstanceOf(CancellationException.class);
+    }
+    CompletableFuture<Runnable> analyst = startScan("analyst", createBlock(100));
+    CompletableFuture<Runnable> batch = startScan("batch", createBlock(100));
+
+    release.run();
+
+    CompletableFuture.anyOf(analyst, batch).join();
+    assertThat(batch).isNotDone();
+    analyst.join().run();
+    batch.join().run();
+  }
+
   /** Returns once the scan, which has a thread of its own, is admitted or waits. */
   private CompletableFuture<Runnable> startScan(String share, Map<BlockId, Long> sizeByBlock) {
     CompletableFuture<Boolean> isWaiting = new CompletableFuture<>();
