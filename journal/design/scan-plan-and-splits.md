@@ -37,6 +37,10 @@ Two rules remain beside the fallback, because they change the source and not the
 | A user's latest rows | 2,394 (2,318 to 2,841) | 2,435 (2,292 to 2,637) |
 | A user's counts | 156 (146 to 231) | 165 (154 to 185) |
 
+Every median is within the earlier range, but two are 6% higher. So those shapes ran again with 200 queries, 0.1.4 and c675c173 at the same time on a busy machine, in four pairs.
+The campaign mix took 1,095, 1,177, 824 and 1,107 µs before, and 1,153, 991, 879 and 1,111 after. The counts took 152, 153, 117 and 159 before, and 141, 130, 120 and 149 after.
+No change was expected, and a difference under about 5% would not show.
+
 ## Reused partial results stay
 
 The review proposed to delete them, because their gain had never been measured. `StreamingBenchmark` repeats scans of 6 million rows in 7 daily files; medians of 5, in CPU ns a row, from one JVM
