@@ -38,7 +38,7 @@ public final class Coordinator implements PlanExecutor {
   private final int maxQueryCount;
   private final QueryAdmission scanAdmission;
   private final QueryAdmission lookupAdmission;
-  private final UncachedScanAdmission uncachedAdmission;
+
   private final QueryClassifier classifier;
 
   /** What all queries of a coordinator share. */
@@ -55,6 +55,7 @@ public final class Coordinator implements PlanExecutor {
       RowEstimator rows,
       SelectiveFilters filters,
       SlackPolicy slack,
+      UncachedScanAdmission uncachedScans,
       HedgeBudget scanHedges,
       HedgeBudget lookupHedges,
       TraceLog traces) {}
@@ -85,13 +86,14 @@ public final class Coordinator implements PlanExecutor {
             new RowEstimator(),
             new SelectiveFilters(localWorker::estimateBacklogNanos),
             new SlackPolicy(targetLatency),
+            new UncachedScanAdmission(maxQueryCount, System::nanoTime),
             new HedgeBudget(),
             new HedgeBudget(),
             new TraceLog(System::nanoTime));
     this.maxQueryCount = maxQueryCount;
     scanAdmission = new QueryAdmission(maxQueryCount);
     lookupAdmission = new QueryAdmission(maxQueryCount);
-    uncachedAdmission = new UncachedScanAdmission(maxQueryCount, System::nanoTime);
+
     classifier = new QueryClassifier(services.rows(), localWorker::findFirstCachedMillis);
   }
 
@@ -128,41 +130,19 @@ public final class Coordinator implements PlanExecutor {
       costClass = isLookup ? CostClass.ORDINARY : classifier.classifyScan(request.plan(), snapshot);
     }
     String userName = request.userName();
-    Runnable releaseUncached =
-        costClass == CostClass.UNCACHED ? admitUncachedScan(userName) : () -> {};
+
     QueryAdmission admission = isLookup ? lookupAdmission : scanAdmission;
-    if (!awaitPermit(admission.requestPermit(userName), ADMISSION_TIMEOUT)) {
-      releaseUncached.run();
+    if (!admission
+        .requestPermit(userName)
+        .completeOnTimeout(false, ADMISSION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join()) {
       throw new LogLakeException(
           ErrorCode.OVERLOADED,
           "Too many queries are running on this node; retry later: query.max_concurrency="
               + maxQueryCount);
     }
     return new QueryExecution(
-        request,
-        services,
-        isLookup,
-        costClass,
-        () -> {
-          admission.releasePermit(userName);
-          releaseUncached.run();
-        });
-  }
-
-  /** Returns the action that releases the permit. */
-  private Runnable admitUncachedScan(String userName) {
-    UncachedScanAdmission.Request request = uncachedAdmission.requestPermit(userName);
-    if (!awaitPermit(request.isGranted(), request.timeout())) {
-      throw new LogLakeException(
-          ErrorCode.OVERLOADED,
-          "Too many scans of uncached rows before the last day are running on this node; retry later: query.max_concurrency="
-              + maxQueryCount);
-    }
-    return () -> uncachedAdmission.releasePermit(userName);
-  }
-
-  private static boolean awaitPermit(CompletableFuture<Boolean> isGranted, Duration timeout) {
-    return isGranted.completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS).join();
+        request, services, isLookup, costClass, () -> admission.releasePermit(userName));
   }
 
   @Override

@@ -144,10 +144,15 @@ final class QueryExecution implements PlanExecutor.Execution {
       attemptAccounts.add(attempt.getAccount());
       var _ = cancellation.thenAccept(attempt.getAccount()::cancel);
       try {
-        rows = startAttempt(attempt);
+        // A client that reads slowly or not at all holds no permit.
+        rows =
+            costClass == CostClass.UNCACHED
+                ? services
+                    .uncachedScans()
+                    .runAdmitted(request.userName(), cancellation, () -> startAttempt(attempt))
+                : startAttempt(attempt);
         ScanSize scan = firstScan.get();
         if (scan != null) {
-
           services
               .slack()
               .recordScan(scan.rowCount, scan.slackNanos, System.nanoTime() - startNanos);

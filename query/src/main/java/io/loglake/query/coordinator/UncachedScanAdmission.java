@@ -2,11 +2,15 @@ package io.loglake.query.coordinator;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Limits the scans of uncached old rows, so that their backlog under overload leaves the other
@@ -24,6 +28,7 @@ final class UncachedScanAdmission {
   /** It takes this many users to reach that limit. */
   private static final int MIN_USER_COUNT = 8;
 
+  private final int maxQueryCount;
   private final int maxTotalCount;
   private final int maxCountedCount;
   private final int maxCountedPerUser;
@@ -41,9 +46,35 @@ final class UncachedScanAdmission {
   /** The many scans of one user delay mostly each other, so they get half of all permits. */
   UncachedScanAdmission(int maxQueryCount, LongSupplier clock) {
     this.clock = clock;
+    this.maxQueryCount = maxQueryCount;
     maxTotalCount = Math.ceilDiv(maxQueryCount, 2);
     maxCountedCount = Math.ceilDiv(maxQueryCount, LIMIT_DIVISOR);
     maxCountedPerUser = Math.ceilDiv(maxCountedCount, MIN_USER_COUNT);
+  }
+
+  /**
+   * Runs {@code scan} with a permit. Throws {@code OVERLOADED} if none is free in time, or the
+   * result of {@code cancellation} if that completes first.
+   */
+  <T> T runAdmitted(
+      String userName, CompletableFuture<LogLakeException> cancellation, Supplier<T> scan) {
+    Request request = requestPermit(userName);
+    var _ = cancellation.thenRun(() -> request.isGranted.complete(false));
+    if (!request
+        .isGranted
+        .completeOnTimeout(false, request.timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .join()) {
+      throw cancellation.getNow(
+          new LogLakeException(
+              ErrorCode.OVERLOADED,
+              "Too many scans of uncached rows before the last day are running on this node; retry later: query.max_concurrency="
+                  + maxQueryCount));
+    }
+    try {
+      return scan.get();
+    } finally {
+      releasePermit(userName);
+    }
   }
 
   synchronized Request requestPermit(String userName) {

@@ -29,6 +29,7 @@ final class CpuScheduler {
   private final Executor threads;
   private final LongSupplier clock;
   private final FairQueue regularQueue;
+  private final FairQueue outlierQueue;
   private final FairQueue limitedQueue;
   private final LimitedShare limitedShare;
   private final LoadingCache<String, UserQueue> usersByName;
@@ -47,6 +48,7 @@ final class CpuScheduler {
     this.coreCount = coreCount;
     this.threads = threads;
     regularQueue = new FairQueue(coreCount);
+    outlierQueue = new FairQueue(coreCount);
     limitedQueue = new FairQueue(coreCount);
     limitedShare = new LimitedShare(coreCount);
     lastRegularWorkNanos = clock.getAsLong();
@@ -174,29 +176,43 @@ final class CpuScheduler {
 
   /** Returns whether a queued driver should replace a running one of {@code priority}. */
   synchronized boolean shouldPreempt(Priority priority) {
-    if (priority.level() == Level.LIMITED && !hasCoreForLimitedDriver(runningCount - 1)) {
+    if (priority.level() != Level.REGULAR && !hasCoreForLimitedDriver(runningCount - 1)) {
       return true;
     }
     Ticket next = findNextTicket(runningCount - 1);
     if (next == null) {
       return false;
     }
-    return next.priority().level() == priority.level()
-        ? FairQueue.precedes(next.priority(), priority)
-        : (next.priority().level() == Level.LIMITED) == limitedShare.hasCredit();
+    Level nextLevel = next.priority().level();
+    if (nextLevel == priority.level()) {
+      return FairQueue.precedes(next.priority(), priority);
+    }
+    return nextLevel == Level.REGULAR || priority.level() == Level.REGULAR
+        ? (priority.level() == Level.REGULAR) == limitedShare.hasCredit()
+        : nextLevel == Level.OUTLIER;
   }
 
   private FairQueue getQueue(Priority priority) {
-    return priority.level() == Level.REGULAR ? regularQueue : limitedQueue;
+    return switch (priority.level()) {
+      case REGULAR -> regularQueue;
+      case OUTLIER -> outlierQueue;
+      case LIMITED -> limitedQueue;
+    };
   }
 
-  /** A level may use the time that the other leaves. */
+  /** The regular and the other levels each may use the time that the other leaves. */
   private @Nullable Ticket findNextTicket(int busyCoreCount) {
-    boolean isLimitedFirst = limitedShare.hasCredit();
-    Ticket ticket = (isLimitedFirst ? limitedQueue : regularQueue).findNextTicket(this::isRunnable);
-    return ticket != null || !hasCoreForLimitedDriver(busyCoreCount)
-        ? ticket
-        : (isLimitedFirst ? regularQueue : limitedQueue).findNextTicket(this::isRunnable);
+    if (limitedShare.hasCredit()) {
+      Ticket ticket = findLimitedTicket();
+      return ticket != null ? ticket : regularQueue.findNextTicket(this::isRunnable);
+    }
+    Ticket ticket = regularQueue.findNextTicket(this::isRunnable);
+    return ticket != null || !hasCoreForLimitedDriver(busyCoreCount) ? ticket : findLimitedTicket();
+  }
+
+  private @Nullable Ticket findLimitedTicket() {
+    Ticket ticket = outlierQueue.findNextTicket(this::isRunnable);
+    return ticket != null ? ticket : limitedQueue.findNextTicket(this::isRunnable);
   }
 
   /**
@@ -250,6 +266,7 @@ final class CpuScheduler {
   private boolean hasFreePermit(Priority priority) {
     int permitCount =
         regularQueue.getPermitCount()
+            + (priority.level() != Level.REGULAR ? outlierQueue.getPermitCount() : 0)
             + (priority.level() == Level.LIMITED ? limitedQueue.getPermitCount() : 0);
     return isWithinLimit(
         priority, priority.getQueue().getPermitCount(), permitCount, coreCount + 1);

@@ -12,6 +12,8 @@ record Priority(UserQueue user, Level level, long deadlineNanos, int sizeClass) 
   enum Level {
     /** The tasks of {@link CostClass#ORDINARY} queries, until they exceed their CPU budget. */
     REGULAR,
+    /** Those tasks for a second budget. They go first within the limited share. */
+    OUTLIER,
     LIMITED
   }
 

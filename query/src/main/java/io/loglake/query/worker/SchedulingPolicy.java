@@ -52,9 +52,6 @@ final class SchedulingPolicy {
   /** The part of the mean cost of its rows that a task is assumed to need before it has run. */
   private static final double MIN_COST_SHARE = 0.25;
 
-  /** Orders a regular task that has just exceeded its budget before the other limited tasks. */
-  private static final long OUTLIER_ADVANCE_NANOS = TimeUnit.MINUTES.toNanos(10);
-
   private static final double MAX_BACKLOG_NANOS = 600e9;
   private static final long CONTENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -265,7 +262,7 @@ final class SchedulingPolicy {
     boolean canJoinPasses() {
       boolean wouldDelayRegularTasks =
           costClass != CostClass.ORDINARY
-              && priority.level() == Priority.Level.LIMITED
+              && priority.level() != Priority.Level.REGULAR
               && isContended();
       return !wouldDelayRegularTasks && !getScheduler().isMinorUser(priority.user());
     }
@@ -280,7 +277,7 @@ final class SchedulingPolicy {
       Priority previous = priority;
       boolean isRegular = previous.level() == Priority.Level.REGULAR;
       // Among the long tasks, an outlier of an ordinary query could wait for minutes.
-      boolean isOutlier = !isRegular && costClass == CostClass.ORDINARY;
+      boolean isOutlier = previous.level() == Priority.Level.OUTLIER;
       if (!isLong
           && usedCpuNanos - levelStartCpuNanos
               <= computeBudgetNanos(rowCount, isLookup || isOutlier, costClass)) {
@@ -290,11 +287,14 @@ final class SchedulingPolicy {
       recordCost();
       levelStartCpuNanos = usedCpuNanos;
       isLong = !isRegular;
-      long delayNanos =
-          isLong ? LONG_DELAY_FACTOR * Long.highestOneBit(usedCpuNanos) : -OUTLIER_ADVANCE_NANOS;
       priority =
-          createPriority(previous.user(), Priority.Level.LIMITED, deadlineNanos + delayNanos);
-      if (isRegular) {
+          isLong
+              ? createPriority(
+                  previous.user(),
+                  Priority.Level.LIMITED,
+                  deadlineNanos + LONG_DELAY_FACTOR * Long.highestOneBit(usedCpuNanos))
+              : createPriority(previous.user(), Priority.Level.OUTLIER, deadlineNanos);
+      if (priority.level() != previous.level()) {
         countTask(priority, 1);
         countTask(previous, -1);
       }
@@ -316,7 +316,7 @@ final class SchedulingPolicy {
     private void countTask(Priority countedPriority, int count) {
       getScheduler().addTasks(countedPriority, count);
       // A backlog of scans of old rows must not take time from the others.
-      if (countedPriority.level() == Priority.Level.LIMITED && costClass != CostClass.UNCACHED) {
+      if (countedPriority.level() != Priority.Level.REGULAR && costClass != CostClass.UNCACHED) {
         getScheduler().addCostlyTasks(countedPriority.user(), count);
       }
       (countedPriority.level() == Priority.Level.REGULAR ? regularScanCount : limitedScanCount)

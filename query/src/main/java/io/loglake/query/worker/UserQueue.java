@@ -1,22 +1,24 @@
 package io.loglake.query.worker;
 
+import com.google.common.collect.Maps;
 import io.loglake.query.worker.Priority.Level;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Objects;
 
 /** The queues of one user, one in each level. {@link CpuScheduler} guards it. */
 final class UserQueue {
-  private final LevelQueue regular;
-  private final LevelQueue limited;
+  private final Map<Level, LevelQueue> queueByLevel;
 
   UserQueue(int coreCount) {
-    regular = new LevelQueue(coreCount);
-    limited = new LevelQueue(coreCount);
+    queueByLevel = Maps.toMap(EnumSet.allOf(Level.class), _ -> new LevelQueue(coreCount));
   }
 
   LevelQueue getQueue(Level level) {
-    return level == Level.REGULAR ? regular : limited;
+    return Objects.requireNonNull(queueByLevel.get(level));
   }
 
   int getTaskCount() {
-    return regular.getTaskCount() + limited.getTaskCount();
+    return queueByLevel.values().stream().mapToInt(LevelQueue::getTaskCount).sum();
   }
 }

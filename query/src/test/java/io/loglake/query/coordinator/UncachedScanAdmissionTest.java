@@ -1,8 +1,12 @@
 package io.loglake.query.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.core.ErrorCode;
+import io.loglake.core.LogLakeException;
 import io.loglake.query.coordinator.UncachedScanAdmission.Request;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -38,6 +42,20 @@ class UncachedScanAdmissionTest {
     assertThat(second.isGranted()).isCompletedWithValue(true);
     assertThat(admission.requestPermit("third").timeout())
         .isEqualTo(UncachedScanAdmission.BURST_TIMEOUT);
+  }
+
+  @Test
+  void holdsAPermitOnlyWhileTheScanRunsAndEndsTheWaitOfACanceledOne() {
+    assertThat(countAdmitted(index -> "user" + index, 31)).isEqualTo(31);
+    for (int index = 0; index < 3; index++) {
+      assertThat(admission.runAdmitted("cursor", new CompletableFuture<>(), () -> 7)).isEqualTo(7);
+    }
+    assertThat(countAdmitted(_ -> "last", 1)).isOne();
+    LogLakeException cause = new LogLakeException(ErrorCode.QUERY_CANCELED, "Canceled");
+
+    assertThatThrownBy(
+            () -> admission.runAdmitted("late", CompletableFuture.completedFuture(cause), () -> 7))
+        .isSameAs(cause);
   }
 
   private long countAdmitted(IntFunction<String> getUserName, int requestCount) {

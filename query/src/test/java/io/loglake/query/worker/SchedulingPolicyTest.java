@@ -177,20 +177,28 @@ class SchedulingPolicyTest {
   }
 
   @Test
-  void ordersAnOutlierOfAnOrdinaryQueryBeforeOlderCostlyScans() {
+  void runsAnOutlierOfAnOrdinaryQueryBeforeTheOlderLimitedScansOfAnyUser() {
+    Queue<Runnable> threads = new ArrayDeque<>();
     SchedulingPolicy policy =
-        new SchedulingPolicy(1, Runnable::run, Runnable::run, () -> false, () -> 0, () -> 0);
-    Priority costly =
-        policy
-            .openSchedule("user", -TimeUnit.MINUTES.toNanos(1), 10, false, CostClass.COSTLY)
-            .getPriority();
+        new SchedulingPolicy(1, threads::add, threads::add, () -> false, () -> 0, () -> 0);
     SchedulingPolicy.TaskSchedule outlier =
         policy.openSchedule("user", 0, 10, false, CostClass.ORDINARY);
-
     outlier.chargeSlice(TimeUnit.SECONDS.toNanos(1), TimeUnit.SECONDS.toNanos(1));
+    outlier.chargeSlice(TimeUnit.MILLISECONDS.toNanos(400), TimeUnit.MILLISECONDS.toNanos(400));
+    List<String> order = new ArrayList<>();
+    for (String userName : List.of("running", "user", "other")) {
+      Priority priority =
+          policy
+              .openSchedule(userName, -TimeUnit.MINUTES.toNanos(1), 10, false, CostClass.UNCACHED)
+              .getPriority();
+      outlier.getScheduler().submit(priority, () -> order.add(userName));
+    }
+    outlier.getScheduler().submit(outlier.getPriority(), () -> order.add("outlier"));
 
-    assertThat(outlier.getPriority().level()).isEqualTo(costly.level());
-    assertThat(outlier.getPriority().deadlineNanos()).isLessThan(costly.deadlineNanos());
+    threads.remove().run();
+
+    assertThat(outlier.getPriority().level()).isNotEqualTo(Priority.Level.REGULAR);
+    assertThat(order).containsExactly("running", "outlier", "user", "other");
   }
 
   @Test
