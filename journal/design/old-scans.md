@@ -1,0 +1,49 @@
+# Scans of old rows beside dashboards
+
+**Problem.** On day 30 the cluster collapsed and stayed down: 59 of 250 scans/s finished ([the study](../studies/cache/README.md)). Suspended scans pinned old blocks without a bound, eviction dropped the dashboards' blocks instead,
+and every allocation listed all blocks under the cache's lock. The dashboards then missed and were suspended too.
+
+## Admission
+
+| Option | Verdict |
+|---|---|
+| Never evict recent blocks for an allocation (the study's prototype) | 249 scans/s, but 505 MB resident under a limit of 331. Rejected, because `cache.memory_size` promises that unreferenced blocks go first. |
+| A permit for each step on old rows | 35 scans/s in the study. It counts steps, which differ thirtyfold in size. |
+| Bytes estimated from the plan, when a step starts | Not built. It cannot see that a scan streams, or that scans share blocks. |
+| Bytes reserved when a shard is opened | Not built. Kernels open readers that they never use or close, and each would leak its reservation. |
+| **Bytes reserved at the first old block, for as long as a reader is open** | Chosen. Each block counts once, and users take turns. |
+
+A reservation expires after 10 s, because a scan may wait for its client. Indexes and wide columns are not reserved, so referenced blocks can still exceed the limit (CH18).
+
+## Eviction
+
+A request only raises a block's value, so a heap with stale keys is a lower bound: the first block is valued again, and evicted if it stays first. Decay rebuilds the heap, at most every 5 s and only if something is evicted.
+A referenced block leaves the heap until its last reader releases it. Sampling 32 blocks was rejected, because in a tier that is 95% protected it often finds no other.
+
+The study missed a second path to the recent blocks. An evicted block that waits for the disk frees nothing, and up to 32 MiB may wait, so the allocation went on evicting. Those writes are now canceled first.
+
+## Overload
+
+Delay alone is not enough: a backlog of old scans takes the coordinator's permits and its users' connections. A coordinator runs 32 of them, and refuses those that wait for 5 s, or for 1 s once the queue stands.
+With 192 on one node of five cores, those that were admitted took 40 to 75 s. The first version held the permit until the result was closed, so 32 idle cursors blocked all old scans; it now ends with the first rows.
+
+## Measurements
+
+`bench history --scans 300 --warmup 60s --duration 30s` from new processes, on a 32-core virtual machine with 300 million rows, alternately, with a warm page cache. The measured 30 s have no burst, so 232 scans/s arrive.
+The new build is `1a6fb939`, which also has stored segments, but not yet the queue for outliers. All 208 sampled answers equal the oracle.
+
+| | 49c90383 | New |
+|---|---|---|
+| Scans/s that finish | 27; 41; 51 | 205; 211; 146 |
+| Dashboard p50 | Most fail | 0.12; 0.07; 6.0 s |
+| Dashboard p99 | Most fail | 18 s; 0.86 s; 17% unfinished |
+| Ad hoc scans that fail or are refused | 88; 82; 79% | 78; 69; 87% |
+| Seconds that the virtual cores waited for their host | 800; 67; 108 | 484; 124; 556 |
+
+| Event, one run each | Result | Floor |
+|---|---|---|
+| Twice the rate for 45 s, after the burst | 173% of 300 scans/s finish; dashboard p99 0.15 to 0.18 s between bursts | 90% |
+| A tenfold burst | Normal after 10 s, by the time of arrival; its last dashboards took 47 s | 20 s |
+| All query nodes restart | **Not normal after 75 s** | 60 s |
+
+**The collapse is gone, but 300 scans/s are not held.** The query nodes keep 24 to 25 cores busy and finish 7 to 18 of the 30 old scans a second. These runs end after 90 s, while the compiler is still busy.
