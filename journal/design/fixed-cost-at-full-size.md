@@ -89,6 +89,19 @@ a run that is longer than the window still had to be read.
 **Key bounds** OR a summary of each run into a table by key ordinal, decide most keys there, and pass only the others to the later stages. The new stage cost what it saved: nearly every word
 of runs keeps an undecided run, so the later stages still visit it.
 
+## Larger units gained little
+
+Four nodes in one process each had a table on the same files, and ran every query in turn (one run of 80 s, at a load average of over 100). The figures leave out the merges.
+
+| Task CPU (ms), shortest range; mean | Funnel | Report |
+|---|---|---|
+| Ten shards, as today | 7.3; 20.4 | 1.9; 5.1 |
+| Six shards, with segments of the same time spans | 6.8; 20.0 | 1.8; 4.9 |
+| Segments of 4 million rows instead of 2 | 7.7; 20.4 | 2.0; 5.1 |
+| One level-0 segment a shard, and a merge ratio of 8 | 7.0; 19.8 | 2.1; 5.2 |
+
+The estimate for fewer shards had been 8%, and it is 2 to 4%, which does not pay for a coarser balance. One fresh segment for a whole node can gain no more than the second and the last row together, and was not built.
+
 ## The second stage on hot buckets
 
 At full size a funnel sent 94 of its 407 tasks in a second stage. That was blamed on the bots, but their bounds usually meet. The cause is the 760 ordinary users in each hot bucket:
