@@ -3,7 +3,7 @@
 **Problem.** In the [full-size run](../studies/full-size/README.md), a funnel took 1.46 core-seconds plus 0.79 ns a row, and a report 0.39 plus 0.17. The constant parts were 35% of the CPU.
 The floor was that the shortest range costs 15% of the mean scan, and that the peak finishes twice the scans.
 
-**Result: both are missed.** The shortest range still costs about 40% of the mean. The constant part is not set-up, as was assumed. It is the work on the sessions that are open at
+**Result: both are missed.** None of these changes raises the scans of a table without stripes by more than 3%. The shortest range still costs about 40% of the mean. The constant part is not set-up, as was assumed. It is the work on the sessions that are open at
 the bounds of the range and of the newest segments. Two kernel designs against it gained nothing. What was gained is [the second stage of funnels on hot buckets](#the-second-stage-on-hot-buckets).
 
 ## Method
@@ -124,13 +124,13 @@ The thinned hot keys are undecided more often than real ones, so this understate
 a funnel's 5 core-seconds at full size, and one round of tasks. It was not run there.
 
 On a real stripe of 3 million rows the count is a new cost. As a semi-join it went through the path in key order, and took 12% of a node's CPU. As an inner join it ran in the aggregate kernel, a word of rows at a time, for 0.9%. That kernel now counts
-long runs whole.
+long runs whole, which leaves 0.3%. With the other new operators the first stage costs a node at most 1% more, which the calculation includes.
 
 A stripe could also be exact in one stage: for each 30 s and each range of steps, the earliest, the latest and the shortest chain decide every level. That needs a kernel of its own, and was not built.
 
 ## Checks for late tasks
 
-A stage woke its thread every 30 ms to look for late tasks, even before any could be late. With one task in a stage that was 2.4 to 3.9% of a busy node's samples. It now sleeps until then.
+A stage woke its thread every 30 ms to look for late tasks, even before any could be late. With one task in a stage that was 2.4 to 3.9% of a busy node's samples. It now sleeps until then, which leaves 0.5% (one profile each; not shown in throughput).
 
 ## Batched messages: not built
 
