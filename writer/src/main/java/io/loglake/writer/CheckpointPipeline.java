@@ -36,7 +36,7 @@ final class CheckpointPipeline implements AutoCloseable {
   private final long lingerNanos;
   private final ExecutorService commitExecutor;
   private final Queue<PendingCheckpoint> pendingCheckpoints = new LinkedBlockingQueue<>();
-  private List<Segment> segments = new ArrayList<>();
+  private List<ConvertedBatch> convertedBatches = new ArrayList<>();
   private long bufferedBytes;
   private boolean hasRecords;
   private long firstAppendNanos;
@@ -51,7 +51,7 @@ final class CheckpointPipeline implements AutoCloseable {
   private volatile boolean isClosed;
   private volatile @Nullable String lastFailure;
 
-  /** {@code linger} is the least time that a first segment waits for more. */
+  /** {@code linger} is the least time that a first converted batch waits for more. */
   CheckpointPipeline(WriterContext context, TableDefinition table, Duration linger) {
     this.context = context;
     this.table = table;
@@ -79,18 +79,18 @@ final class CheckpointPipeline implements AutoCloseable {
     return !pendingCheckpoints.isEmpty();
   }
 
-  synchronized void appendSegment(Segment segment) {
+  synchronized void appendBatch(ConvertedBatch converted) {
     if (isClosed) {
       return;
     }
-    if (segments.isEmpty()) {
+    if (convertedBatches.isEmpty()) {
       firstAppendNanos = System.nanoTime();
     }
     lastAppendNanos = System.nanoTime();
-    long sizeBytes = segment.batches().getSizeBytes();
-    segments.add(segment);
+    long sizeBytes = converted.batches().getSizeBytes();
+    convertedBatches.add(converted);
     hasRecords |=
-        segment.batches().rows().rowCount() + segment.batches().rejectedRows().rowCount() > 0;
+        converted.batches().rows().rowCount() + converted.batches().rejectedRows().rowCount() > 0;
     bufferedBytes += sizeBytes;
     context.memory().addBytes(sizeBytes);
     if (bufferedBytes >= context.checkpointBytes()) {
@@ -122,14 +122,15 @@ final class CheckpointPipeline implements AutoCloseable {
   }
 
   synchronized void sealCheckpoint() {
-    if (segments.isEmpty()) {
+    if (convertedBatches.isEmpty()) {
       return;
     }
-    PendingCheckpoint checkpoint = new PendingCheckpoint(context, table, segments, bufferedBytes);
+    PendingCheckpoint checkpoint =
+        new PendingCheckpoint(context, table, convertedBatches, bufferedBytes);
     if (hasRecords) {
       nextSealNanos = System.nanoTime() + context.checkpointInterval().toNanos();
     }
-    segments = new ArrayList<>();
+    convertedBatches = new ArrayList<>();
     bufferedBytes = 0;
     hasRecords = false;
     pendingCheckpoints.add(checkpoint);
@@ -144,7 +145,7 @@ final class CheckpointPipeline implements AutoCloseable {
     isClosed = true;
     context.memory().addBytes(-bufferedBytes);
     bufferedBytes = 0;
-    segments.clear();
+    convertedBatches.clear();
     // Queued commits return at once now, after releasing their memory.
     commitExecutor.shutdownNow().forEach(Runnable::run);
   }

@@ -41,7 +41,7 @@ final class PartitionTask {
   /** Where the session started. */
   SourcePosition sessionStart;
 
-  /** The start of the range that is not yet in a segment, and its end. */
+  /** The start of the range that is not yet in a converted batch, and its end. */
   SourcePosition rangeStart;
 
   SourcePosition position;
@@ -190,7 +190,7 @@ final class PartitionTask {
             batch.extendSpan(position.readSpan(), position.nextOffset()));
   }
 
-  /** Returns the range that is not yet in a segment, and starts the next one. */
+  /** Returns the range that is not yet in a converted batch, and starts the next one. */
   ReadSession.Range takeRange() {
     var range =
         new ReadSession.Range(

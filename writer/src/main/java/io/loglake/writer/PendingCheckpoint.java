@@ -22,14 +22,16 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The segments of one checkpoint, from sealing until the outcome of its commit is known. */
+/**
+ * The converted batches of one checkpoint, from sealing until the outcome of its commit is known.
+ */
 final class PendingCheckpoint {
   private static final Logger LOG = LoggerFactory.getLogger(PendingCheckpoint.class);
   private static final Duration TURN_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final WriterContext context;
   private final TableDefinition table;
-  private final List<Segment> segments;
+  private final List<ConvertedBatch> convertedBatches;
   private final List<ReadSession.Range> allRanges;
   private final AtomicLong heldBytes;
 
@@ -37,14 +39,17 @@ final class PendingCheckpoint {
   record WrittenFiles(List<ReadSession.Range> ranges, Checkpoint checkpoint) {}
 
   PendingCheckpoint(
-      WriterContext context, TableDefinition table, List<Segment> segments, long heldBytes) {
+      WriterContext context,
+      TableDefinition table,
+      List<ConvertedBatch> convertedBatches,
+      long heldBytes) {
     this.context = context;
     this.table = table;
-    this.segments = segments;
+    this.convertedBatches = convertedBatches;
     this.heldBytes = new AtomicLong(heldBytes);
     Map<ReadSession, ReadSession.Range> merged = new LinkedHashMap<>();
-    segments.stream()
-        .flatMap(segment -> segment.ranges().stream())
+    convertedBatches.stream()
+        .flatMap(converted -> converted.ranges().stream())
         .forEach(range -> merged.merge(range.session(), range, ReadSession.Range::appendRange));
     allRanges = List.copyOf(merged.values());
   }
@@ -55,8 +60,8 @@ final class PendingCheckpoint {
     Set<ReadSession> sessions =
         ranges.stream().map(ReadSession.Range::session).collect(Collectors.toSet());
     List<RecordConverter.Batches> batches =
-        segments.stream()
-            .map(segment -> segment.retainSessions(table.schema(), sessions).batches())
+        convertedBatches.stream()
+            .map(converted -> converted.retainSessions(table.schema(), sessions).batches())
             .toList();
     Checkpoint checkpoint =
         context
@@ -68,7 +73,7 @@ final class PendingCheckpoint {
                 batches.stream().map(RecordConverter.Batches::rejectedRows).toList());
     if (ranges.size() <= 1) {
       // One range commits whole or not at all, and a stripe must not hold memory while it waits.
-      segments.clear();
+      convertedBatches.clear();
       releaseMemory();
     }
     return new WrittenFiles(ranges, checkpoint);

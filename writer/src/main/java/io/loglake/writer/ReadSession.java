@@ -22,7 +22,7 @@ final class ReadSession {
   private volatile long expectedCommittedOffset;
 
   /**
-   * The offsets of a session in a segment or a checkpoint.
+   * The offsets of a session in a converted batch or a checkpoint.
    *
    * @param firstEventsByProducerId the first transaction event of each producer; empty unless the
    *     share is striped

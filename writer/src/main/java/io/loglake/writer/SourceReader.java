@@ -60,7 +60,7 @@ final class SourceReader {
   private final Counter throttledSecondsCounter;
   private final Map<Integer, PartitionTask> tasksByPartition = new HashMap<>();
 
-  /** The tasks whose next segment has a range. */
+  /** The tasks whose next converted batch has a range. */
   private final Set<PartitionTask> advancedTasks = new LinkedHashSet<>();
 
   private final Thread thread;
@@ -177,7 +177,7 @@ final class SourceReader {
       }
     } catch (AuthenticationException exception) {
       // Only a poll throws it, so the converted rows end at the positions of their tasks.
-      appendSegment();
+      appendBatch();
       delayRestart("logs in again", exception);
     }
     releaseBuffers();
@@ -233,7 +233,7 @@ final class SourceReader {
       conversionEndNanos = System.nanoTime();
       conversionNanos = results.isEmpty() ? 0 : conversionEndNanos - startNanos;
     }
-    appendSegment();
+    appendBatch();
     if (!fetcher.holdsResponses()) {
       releaseBuffers();
     }
@@ -295,7 +295,7 @@ final class SourceReader {
     task.recordLag(result.lagRecords());
     task.recentRecordCount.addAndGet(task.position.nextOffset() - startOffset);
     if (task.position.nextOffset() == stripeEnd) {
-      appendSegment();
+      appendBatch();
       pipeline.sealCheckpoint();
       task.rangeStart =
           task.position = new SourcePosition(topicId, task.share.findNextOffset(stripeEnd), -1);
@@ -310,7 +310,7 @@ final class SourceReader {
     task.invalidateSession();
     // A checkpoint finds the rows to discard by their range.
     advancedTasks.add(task);
-    appendSegment();
+    appendBatch();
     task.endSession();
   }
 
@@ -365,7 +365,7 @@ final class SourceReader {
               }
               if (converter.isFull()) {
                 advanceTask(task, batch, offset + 1);
-                appendSegment();
+                appendBatch();
                 waitForPipeline();
                 // A stopping reader does not wait, so more rows would exceed the memory budget.
                 isConversionCancelled = isStopping;
@@ -396,7 +396,7 @@ final class SourceReader {
 
   /** {@code action} ends the session. The rows that it leaves valid are committed at once. */
   private void endSession(PartitionTask task, Runnable action) {
-    appendSegment();
+    appendBatch();
     action.run();
     if (!task.position.equals(task.sessionStart)) {
       pipeline.sealCheckpoint();
@@ -404,7 +404,7 @@ final class SourceReader {
   }
 
   /** Appends the converted rows, with the range of every task that advanced. */
-  private void appendSegment() {
+  private void appendBatch() {
     if (advancedTasks.isEmpty()) {
       return;
     }
@@ -421,7 +421,7 @@ final class SourceReader {
                       TableSchema.REJECTED_RECORDS.getColumnIndex(Column.ARRIVAL_TIME.fieldId()));
       Arrays.fill(times.values(), 0, times.size(), context.node().clock().millis());
     }
-    pipeline.appendSegment(new Segment(batches, ranges));
+    pipeline.appendBatch(new ConvertedBatch(batches, ranges));
     inputBytesCounter.increment(inputBytes);
     inputBytes = 0;
   }

@@ -11,9 +11,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The converted records of one reader over a short time, with one range per partition. */
-record Segment(RecordConverter.Batches batches, List<ReadSession.Range> ranges) {
+record ConvertedBatch(RecordConverter.Batches batches, List<ReadSession.Range> ranges) {
   /** Returns the rows and ranges of the given sessions. */
-  Segment retainSessions(TableSchema schema, Set<ReadSession> sessions) {
+  ConvertedBatch retainSessions(TableSchema schema, Set<ReadSession> sessions) {
     List<ReadSession.Range> retained =
         ranges.stream().filter(range -> sessions.contains(range.session())).toList();
     if (retained.size() == ranges.size()) {
@@ -21,7 +21,7 @@ record Segment(RecordConverter.Batches batches, List<ReadSession.Range> ranges) 
     }
     BitSet partitions = new BitSet();
     retained.forEach(range -> partitions.set(range.getPartition()));
-    return new Segment(
+    return new ConvertedBatch(
         new RecordConverter.Batches(
             retainPartitions(batches.rows(), schema, partitions),
             retainPartitions(batches.rejectedRows(), TableSchema.REJECTED_RECORDS, partitions)),
