@@ -43,6 +43,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,7 +53,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /**
@@ -87,6 +87,9 @@ public final class StoredSegmentBenchmark {
   /** {@code preparation} runs before each scan of {@code table}, and is not measured. */
   private record Measurement(
       String name, TestTable table, StreamingPolicy policy, Consumer<TestTable> preparation) {}
+
+  /** CPU time a row: of all Java threads, and of those that load blocks. */
+  private record Cost(double totalNanos, double loadNanos) {}
 
   private StoredSegmentBenchmark(TableProfile profile) {
     this.profile = profile;
@@ -126,6 +129,8 @@ public final class StoredSegmentBenchmark {
                   new Measurement("streamed", plain, StreamingPolicy.ALWAYS, _ -> {}),
                   new Measurement(
                       "pages/empty", plain, StreamingPolicy.NEVER, TestTable::restartService),
+                  new Measurement(
+                      "pages/evicted", plain, StreamingPolicy.NEVER, benchmark::dropBlocks),
                   new Measurement(
                       "stored/empty", stored, StreamingPolicy.NEVER, TestTable::restartService),
                   new Measurement(
@@ -310,21 +315,22 @@ public final class StoredSegmentBenchmark {
     }
   }
 
-  /** Alternates between the measurements, and prints the median of each round. */
+  /** Alternates between the measurements, and prints the median of each round with its loads. */
   private void measurePlan(String name, PlanNode plan, List<Measurement> measurements) {
     Map<Measurement, List<String>> results = new LinkedHashMap<>();
     Set<Map<List<Object>, Long>> answers = new HashSet<>();
     for (int round = 0; round < ROUND_COUNT; round++) {
       for (Measurement measurement : measurements) {
         warmUp(plan, measurement);
-        double[] nanos =
-            DoubleStream.generate(() -> measureScan(plan, measurement))
+        Cost median =
+            Stream.generate(() -> measureScan(plan, measurement))
                 .limit(TIMED_COUNT)
-                .sorted()
-                .toArray();
+                .sorted(Comparator.comparingDouble(Cost::totalNanos))
+                .toList()
+                .get(TIMED_COUNT / 2);
         TestTable table = measurement.table;
         List<String> line = results.computeIfAbsent(measurement, _ -> new ArrayList<>());
-        line.add("%.2f".formatted(nanos[TIMED_COUNT / 2]));
+        line.add("%.2f (%.2f)".formatted(median.totalNanos, median.loadNanos));
         if (round == ROUND_COUNT - 1) {
           line.add(
               "bytes/row=%.2f"
@@ -351,8 +357,8 @@ public final class StoredSegmentBenchmark {
     Preconditions.checkState(answers.size() <= 1, "The answers differ: plan=%s", name);
   }
 
-  /** Returns the CPU time a row of all Java threads. The result stays in its batches. */
-  private double measureScan(PlanNode plan, Measurement measurement) {
+  /** The result of the scan stays in its batches. */
+  private Cost measureScan(PlanNode plan, Measurement measurement) {
     TestTable table = measurement.table;
     measurement.preparation.accept(table);
     table.store.readBytes.set(0);
@@ -367,13 +373,14 @@ public final class StoredSegmentBenchmark {
                 context)
             .readAll();
     long ownNanos = THREADS.getCurrentThreadCpuTime() - ownStartNanos;
-    return (ownNanos
-            + readThreadCpuNanos().entrySet().stream()
-                .mapToDouble(
-                    entry ->
-                        Math.max(0, entry.getValue() - startNanos.getOrDefault(entry.getKey(), 0L)))
-                .sum())
-        / table.getSnapshot().getRowCount();
+    double otherNanos =
+        readThreadCpuNanos().entrySet().stream()
+            .mapToDouble(
+                entry ->
+                    Math.max(0, entry.getValue() - startNanos.getOrDefault(entry.getKey(), 0L)))
+            .sum();
+    long rowCount = table.getSnapshot().getRowCount();
+    return new Cost((ownNanos + otherNanos) / rowCount, otherNanos / rowCount);
   }
 
   /** A sum of doubles depends on the order of the rows. Money has whole cents. */
