@@ -69,7 +69,8 @@ final class SectionWriter {
       slices.add(SortedSlice.create(slice.rows(), batch));
       maxSpanMillis = Math.max(maxSpanMillis, RunSlice.write(batch, runs));
       PositionSlice.write(batch.getPositions(), batch.getRowCount(), positions);
-      TimeSlice.write(batch, times);
+      // The times are read from the pages.
+      times.finishSlice();
       if (keys != null) {
         TextKeySlice.write(batch, keys.stream());
       }
