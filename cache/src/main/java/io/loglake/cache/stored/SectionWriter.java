@@ -69,8 +69,7 @@ final class SectionWriter {
       slices.add(SortedSlice.create(slice.rows(), batch));
       maxSpanMillis = Math.max(maxSpanMillis, RunSlice.write(batch, runs));
       PositionSlice.write(batch.getPositions(), batch.getRowCount(), positions);
-      // The times are read from the pages.
-      times.finishSlice();
+      TimeSlice.write(batch, times);
       if (keys != null) {
         TextKeySlice.write(batch, keys.stream());
       }

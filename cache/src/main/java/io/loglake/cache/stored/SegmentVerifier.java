@@ -127,7 +127,7 @@ public final class SegmentVerifier {
             IntStream.of(positions).sorted().toArray(), IntStream.range(0, rowCount).toArray()),
         "positions",
         slice.rows().start());
-    verifyTimes(slice, runs, readRows(times, slice, positions));
+    verifyTimes(opener.apply(index.times()), slice, runs, readRows(times, slice, positions));
     for (FieldValues field : Iterables.concat(List.of(keys), fields)) {
       ColumnVector expected = readRows(field.pages, slice, positions);
       SliceInput values = opener.apply(field.stored.stream());
@@ -144,10 +144,11 @@ public final class SegmentVerifier {
     }
   }
 
-  private void verifyTimes(SectionIndex.Slice slice, RunSlice runs, ColumnVector expected) {
+  private void verifyTimes(
+      SliceInput values, SectionIndex.Slice slice, RunSlice runs, ColumnVector expected) {
     int[] sums = new int[expected.size()];
+    TimeSlice.read(values, sums.length, sums);
     long[] expectedTimes = ((LongVector) expected).values();
-    Arrays.setAll(sums, row -> expected.isNull(row) ? 0 : (int) expectedTimes[row]);
     for (int run = 0; run < runs.runCount; run++) {
       int start = runs.starts[run];
       int end = runs.starts[run + 1];

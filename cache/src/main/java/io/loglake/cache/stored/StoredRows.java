@@ -1,6 +1,5 @@
 package io.loglake.cache.stored;
 
-import com.google.common.base.Suppliers;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey.Structure;
 import io.loglake.cache.block.IntRanges;
@@ -11,17 +10,13 @@ import io.loglake.cache.column.RunKeys;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.dictionary.ValueDictionary;
-import io.loglake.cache.order.RowHashes;
 import io.loglake.cache.stored.SectionIndex.SliceStream;
 import io.loglake.cache.stored.SectionIndex.StoredColumn;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
-import io.loglake.format.DataFileReader;
-import io.loglake.format.FilePages;
 import io.loglake.format.RowRange;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -30,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +40,6 @@ public final class StoredRows implements AutoCloseable {
   private final SliceSelection selection;
   private final ReadPriority priority;
   private final VectorSliceInput input;
-  private final Supplier<PageReader<long[]>> pageTimes;
-  private long[] fileTimes = new long[0];
   private final Map<StoredField, SelectedColumn> columnByField = new HashMap<>();
 
   /** Has only the slices that are not whole. */
@@ -61,19 +53,7 @@ public final class StoredRows implements AutoCloseable {
   private record SelectedColumn(
       StoredColumn stored, ValueDictionary dictionary, @Nullable Translation translation) {}
 
-  StoredRows(
-      Section section,
-      DataFileReader file,
-      TableSchema schema,
-      SliceSelection selection,
-      ReadPriority priority) {
-    pageTimes =
-        Suppliers.memoize(
-            () ->
-                PageReader.create(
-                    FilePages.open(file, schema, priority),
-                    new StoredField(schema.timeFieldId(), null),
-                    RowHashes::hashValues));
+  StoredRows(Section section, TableSchema schema, SliceSelection selection, ReadPriority priority) {
     this.section = section;
     this.schema = schema;
     this.selection = selection;
@@ -107,7 +87,7 @@ public final class StoredRows implements AutoCloseable {
     Map<SliceStream, int[]> slicesByStream = new IdentityHashMap<>();
     slicesByStream.put(index.runs(), partialSlices);
     if (selection.shard.stripeCount() > 1) {
-      slicesByStream.put(index.positions(), partialSlices);
+      slicesByStream.put(index.times(), partialSlices);
     }
     structures.forEach(structure -> slicesByStream.put(getStream(structure), selection.slices));
     columnByField
@@ -154,7 +134,7 @@ public final class StoredRows implements AutoCloseable {
     int firstRun = 0;
     try (TimeColumn.Builder builder = new TimeColumn.Builder(rowCount, index.maxSpanMillis())) {
       for (int slice : selection.slices) {
-        readTimeSums(slice, sums);
+        TimeSlice.read(openSlice(index.times(), slice), getRowCount(slice), sums);
         retainRows(slice, sums);
         int count = countRuns(slice);
         runStarts = IntArrays.grow(runStarts, count + 1, 0);
@@ -284,24 +264,9 @@ public final class StoredRows implements AutoCloseable {
         new RowRange(fileRows.start() - firstRow, fileRows.end() - firstRow),
         selection.shard,
         () -> {
-          readTimeSums(slice, timeSums);
+          TimeSlice.read(openSlice(index.times(), slice), getRowCount(slice), timeSums);
           return timeSums;
         });
-  }
-
-  /** Writes the low bits of the slice's times, in the stored order. */
-  private void readTimeSums(int slice, int[] sums) {
-    int count = getRowCount(slice);
-    long[] times = fileTimes = LongArrays.grow(fileTimes, count, 0);
-    pageTimes
-        .get()
-        .readRows(
-            index.slices().get(slice).rows(),
-            (page, from, to, position) -> System.arraycopy(page, from, times, position, to - from));
-    PositionSlice.read(openSlice(index.positions(), slice), 0, sums);
-    for (int row = 0; row < count; row++) {
-      sums[row] = (int) times[sums[row]];
-    }
   }
 
   private RunSlice readRuns(int slice, RunSlice target) {
@@ -326,7 +291,7 @@ public final class StoredRows implements AutoCloseable {
   private SliceStream getStream(Structure structure) {
     return switch (structure) {
       case RUNS -> index.runs();
-      case TIMES -> index.positions();
+      case TIMES -> index.times();
       case KEYS -> index.keys().stream();
       case SOURCE_ROWS -> index.positions();
     };

@@ -48,7 +48,7 @@ public final class StoredSegment {
         open -> {
           SliceSelection slices =
               new SliceSelection(open.getIndex(), shard, bucketRows, partIndex, partCount);
-          try (StoredRows rows = new StoredRows(open, file, schema, slices, priority)) {
+          try (StoredRows rows = new StoredRows(open, schema, slices, priority)) {
             action.accept(rows);
           }
         };

@@ -313,6 +313,7 @@ class StoredSegmentTest {
         List.of(
             (long) index.runs().offsets()[1],
             (long) index.positions().offsets()[1] - 1,
+            (long) index.times().offsets()[0] + 100,
             (long) index.keys().stream().offsets()[0],
             kinds.dictionary().offset() + 9,
             (long) kinds.stream().offsets()[1],
