@@ -102,6 +102,11 @@ final class ClientSession implements SqlSession {
   }
 
   @Override
+  public void recordEarlyResults() {
+    transaction.recordEarlyResults();
+  }
+
+  @Override
   public void recordFailure() {
     transaction.recordFailure();
   }

@@ -16,11 +16,16 @@ final class RemovalPreconditions {
 
   private final Map<Long, Long> truncationSnapshotIdsByTableId = new HashMap<>();
 
-  /** Outside a block, the client learns of a TRUNCATE only together with its commit. */
-  private boolean hasBlock;
+  /** False while the client can learn of a TRUNCATE only together with its commit. */
+  private boolean reportsBeforeCommit;
 
   void recordBlock() {
-    hasBlock = true;
+    reportsBeforeCommit = true;
+  }
+
+  /** Drivers also ask for early results when they prepare a statement, before its TRUNCATE. */
+  void recordEarlyResults() {
+    reportsBeforeCommit |= !truncationSnapshotIdsByTableId.isEmpty();
   }
 
   void recordInsertion(Set<Long> readTableIds, long snapshotId) {
@@ -52,7 +57,9 @@ final class RemovalPreconditions {
         });
     truncationSnapshotIdsByTableId.forEach(
         (tableId, snapshotId) -> {
-          if (hasBlock && changes.truncatesTable(tableId) && !changes.createsTable(tableId)) {
+          if (reportsBeforeCommit
+              && changes.truncatesTable(tableId)
+              && !changes.createsTable(tableId)) {
             batch.requireNoNewRows(tableId, snapshotId);
           }
         });

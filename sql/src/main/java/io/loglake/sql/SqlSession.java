@@ -27,6 +27,9 @@ public interface SqlSession extends AutoCloseable {
 
   void commitBatch();
 
+  /** Reports that the client receives the batch's results so far before {@link #commitBatch}. */
+  default void recordEarlyResults() {}
+
   /** Reports that the client received an error, after which its transaction must not commit. */
   void recordFailure();
 

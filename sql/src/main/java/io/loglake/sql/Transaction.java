@@ -139,6 +139,10 @@ final class Transaction {
     }
   }
 
+  void recordEarlyResults() {
+    removals.recordEarlyResults();
+  }
+
   /** Rolls back a batch, or leaves a block unable to commit changes. */
   void recordFailure() {
     isInBatch = false;

@@ -2,6 +2,7 @@ package io.loglake.integration.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.integration.Programs;
 import io.loglake.integration.TestCluster;
 import io.loglake.integration.postgres.StatementResult;
 import java.sql.Connection;
@@ -60,6 +61,56 @@ final class RemovalPreconditionsTest {
     assertThat(
             String.join(",", cluster.queryRows("SELECT id FROM %s ORDER BY id".formatted(table))))
         .isEqualTo(expectedIds);
+  }
+
+  @Test
+  void keepsARowThatIsSavedAfterAPipelineReportsTheTruncation() throws SQLException {
+    assertFailsAfterEarlyResult(
+        """
+        libpq = connection.pgconn
+        libpq.enter_pipeline_mode()
+        libpq.send_query_params(f"TRUNCATE {table}".encode(), None)
+        libpq.send_flush_request()
+        assert libpq.get_result().command_status == b"TRUNCATE TABLE"
+        assert libpq.get_result() is None
+        insert_row()
+        libpq.pipeline_sync()
+        print(libpq.get_result().error_field(psycopg.pq.DiagnosticField.SQLSTATE).decode())
+        """);
+  }
+
+  @Test
+  void keepsARowThatIsSavedDuringTheCopyAfterTheTruncation() throws SQLException {
+    assertFailsAfterEarlyResult(
+        """
+        libpq = connection.pgconn
+        libpq.send_query(f"TRUNCATE {table}; COPY {table} FROM STDIN".encode())
+        assert libpq.get_result().command_status == b"TRUNCATE TABLE"
+        assert libpq.get_result().status == psycopg.pq.ExecStatus.COPY_IN
+        insert_row()
+        libpq.put_copy_end()
+        last_result = list(iter(libpq.get_result, None))[-1]
+        print(last_result.error_field(psycopg.pq.DiagnosticField.SQLSTATE).decode())
+        """);
+  }
+
+  /** {@code script} truncates the table outside a block, and prints the SQLSTATE of its commit. */
+  private void assertFailsAfterEarlyResult(String script) throws SQLException {
+    cluster.execute("CREATE TABLE %s AS SELECT 1 AS id".formatted(table));
+    String prologue =
+        """
+        import psycopg, sys
+        url, table = sys.argv[1:]
+        connection = psycopg.connect(url, autocommit=True)
+        def insert_row():
+            with psycopg.connect(url) as other:
+                other.execute(f"INSERT INTO {table} VALUES (2)")
+        """;
+
+    assertThat(Programs.runPython(prologue + script, cluster.getSqlUrl(), table).requireSuccess())
+        .isEqualToIgnoringNewLines("40001");
+    assertThat(cluster.queryRows("SELECT id FROM %s ORDER BY id".formatted(table)))
+        .containsExactly("1", "2");
   }
 
   /** Returns the SQLSTATE, which is empty after a success. */

@@ -117,6 +117,7 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
             }
             case 'C' -> closeObject(message);
             case 'H' -> {
+              session.recordEarlyResults();
               writer.flushWithBackpressure();
               finishRequest();
             }
@@ -327,9 +328,11 @@ final class QueryProtocol implements SqlSession.ProtocolObjects, AutoCloseable {
       return new LocalStatement(
           List.of(),
           List.of(),
-          _ ->
-              statement.executeCopy(
-                  new CopyReceiver(copy, copyMessages, writer, session.getTimeZone())));
+          _ -> {
+            session.recordEarlyResults();
+            return statement.executeCopy(
+                new CopyReceiver(copy, copyMessages, writer, session.getTimeZone()));
+          });
     }
     return portals.adaptStatement(statement, isInImplicitBlock);
   }
