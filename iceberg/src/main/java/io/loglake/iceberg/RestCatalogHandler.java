@@ -165,6 +165,11 @@ public final class RestCatalogHandler implements HttpHandler {
           snapshot
               .findTable(tableName)
               .filter(_ -> name.isValid(schemaNames::contains))
+              // A name with a dot can be that of a table in a schema that the user may not use.
+              .filter(
+                  found ->
+                      !name.name().contains(".")
+                          || user.canReadTable(found.getDefinition().tableId()))
               .orElseThrow(
                   () ->
                       new HttpFailure(

@@ -202,7 +202,7 @@ class OpenTableTest {
             assert query_http("TABLE crm.people").status_code == 403
             assert_raises(psycopg.errors.InsufficientPrivilege, lambda: guest.execute("COPY crm.people TO STDOUT"))
             assert_raises((exceptions.ForbiddenError, exceptions.NoSuchTableError), lambda: guest_catalog.load_table("crm.people"))
-            assert_raises((exceptions.ForbiddenError, exceptions.NoSuchTableError), lambda: guest_catalog.load_table(("public", "crm.people")))
+            assert_raises(exceptions.NoSuchTableError, lambda: guest_catalog.load_table(("public", "crm.people")))
             assert_raises(OSError, lambda: table.scan().to_arrow())
         assert guest_catalog.list_namespaces() == [("crm",), ("public",)]
         assert guest_catalog.list_tables("crm") == [("crm", "people")] and guest_catalog.list_tables("public") == []

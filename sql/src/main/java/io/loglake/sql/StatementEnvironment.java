@@ -22,6 +22,7 @@ import io.loglake.sql.binder.RelationId;
 import io.loglake.sql.binder.SelectPrivileges;
 import io.loglake.sql.binder.SubplanRunner;
 import io.loglake.sql.binder.ViewDefinition;
+import io.loglake.sql.parser.Command;
 import io.loglake.sql.parser.NameResolver;
 import io.loglake.sql.parser.TableReference;
 import io.loglake.sql.plan.ColumnAllocator;
@@ -195,6 +196,10 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
             .map(RelationName::toCatalogName)
             .filter(found -> getSnapshot().findTable(found).isPresent())
             .orElse(tableName);
+    getPrivileges()
+        .checkSchemaPrivilege(
+            Command.SchemaPrivilege.USAGE,
+            SchemaDirectory.getContainingSchema(getPrivileges().getCatalog(), name));
     if (getSnapshot().findTable(name).isEmpty()) {
       throw new LogLakeException(
           ErrorCode.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");

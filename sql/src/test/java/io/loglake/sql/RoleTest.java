@@ -57,6 +57,15 @@ final class RoleTest {
     assertThat(queryRows(ann, "SELECT id FROM sales.orders")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sales.orders", "sales.missing"})
+  void answersAlikeForTheExistingAndMissingTablesOfAnUnusableSchema(String tableName) {
+    assertErrorCode(
+        fixture.service.openSession("bob", Map.of()),
+        "SELECT current_snapshot_id('%s')".formatted(tableName),
+        ErrorCode.INSUFFICIENT_PRIVILEGE);
+  }
+
   @Test
   void refusesToRestrictAUserWhoInheritsAllData() {
     fixture.queryRows("GRANT pg_read_all_data TO team");
