@@ -4,6 +4,7 @@ import { downloadCsv, MAX_EXPORTED_ROWS } from "./csv.js";
 import { createElement, createNote, createTable, getElement, showError } from "./elements.js";
 import { recordStatement } from "./history.js";
 import { addSchemaListener, loadSchema, refreshSchema } from "./schema.js";
+import { quoteIdentifier } from "./sql-text.js";
 
 const MAX_TABLE_ROWS = 1_000;
 const MAX_CHART_ROWS = 5_000;
@@ -201,10 +202,11 @@ async function executeStatement(sql, editorText = null) {
   renderResult();
 }
 
-function createTableEntry({ name, sql_name: sqlName, columns, isView }, isOpen) {
+function createTableEntry({ name, sql_name: sqlName, can_select_all: canSelectAll, columns, isView }, isOpen) {
   const previewTable = () => {
     view = "table";
-    executeStatement(`SELECT * FROM ${sqlName} LIMIT 100`);
+    const selectList = canSelectAll ? "*" : columns.map((column) => quoteIdentifier(column.name)).join(", ");
+    executeStatement(`SELECT ${selectList} FROM ${sqlName} LIMIT 100`);
   };
   return createElement(
     "details",

@@ -3,7 +3,7 @@ import { callApi } from "./api.js";
 import { getElement, showError } from "./elements.js";
 
 /** @typedef {import("./api.js").Column} Column */
-/** @typedef {{name: string, sql_name: string, columns: Column[], isView?: boolean, time_column?: Column, bucket_by?: string, partition_by?: string[]}} Relation */
+/** @typedef {{name: string, sql_name: string, can_select_all: boolean, columns: Column[], isView?: boolean, time_column?: Column, bucket_by?: string, partition_by?: string[]}} Relation */
 
 /** @type {Relation[]|null} */
 let relations = null;

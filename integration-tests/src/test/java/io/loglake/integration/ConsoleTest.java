@@ -408,7 +408,7 @@ class ConsoleTest {
     waitForQueryState(sql, "canceled");
     browser.waitForText("#summary", "100 rows");
     assertThat(browser.readTexts("#result-statement"))
-        .containsExactly("SELECT * FROM events LIMIT 100");
+        .containsExactly("SELECT * FROM public.events LIMIT 100");
   }
 
   private static void selectEditorSuffix(String prefix, String selection) {

@@ -326,8 +326,29 @@ class FunnelBuilderTest {
       browser.waitForText(".timeline dt", "kind");
       assertThat(browser.readTexts(".timeline .event-name")).containsExactly("view", "cart", "buy");
       assertThat(browser.readTexts(".timeline dt")).doesNotContain("platform");
+
+      browser.findElement("#query-link").click();
+      browser.findElement("#schema button").click();
+      browser.waitForText("#summary", "14 rows");
     } finally {
       cluster.execute("DROP TABLE \"Growth team\".\"q1.clicks\"");
+    }
+  }
+
+  @Test
+  void readsThePublicTableWhoseNameTheUsersSchemaAlsoHas() throws SQLException {
+    cluster.execute(
+        """
+        CREATE USER sampler PASSWORD 'sampler-password' ROLE read_only;
+        CREATE SCHEMA sampler AUTHORIZATION sampler;
+        CREATE TABLE sampler.clicks AS SELECT * FROM clicks WHERE visitor = 1""");
+    try {
+      signIn("sampler", "sampler-password", "#funnel");
+      openLink(DEFINITION);
+
+      assertThat(browser.readTexts(COUNTS)).containsExactly("5", "3");
+    } finally {
+      cluster.execute("DROP SCHEMA sampler CASCADE");
     }
   }
 

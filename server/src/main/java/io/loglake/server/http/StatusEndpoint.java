@@ -16,6 +16,7 @@ import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
@@ -197,11 +198,16 @@ public final class StatusEndpoint {
   private static Map<String, Object> describeRelation(
       Privileges user, RelationId relation, String catalogName, List<ViewColumn> columns) {
     IntPredicate columnFilter = user.createColumnFilter(relation);
+    RelationName name = user.parseCatalogName(catalogName);
     return Map.of(
         "name",
         catalogName,
         "sql_name",
-        TableReference.fromName(user.parseCatalogName(catalogName)).formatSql(),
+        // Without "public", the name could denote a table in the schema that is named like the
+        // user.
+        new TableReference(name.schemaName(), name.name()).formatSql(),
+        "can_select_all",
+        user.canSelectAll(relation),
         "columns",
         columns.stream()
             .filter(
