@@ -119,7 +119,7 @@ public final class WorkerRouter {
       }
       boolean isSelectedReady = selected != null;
       for (Candidate candidate : coldCandidates) {
-        if (selected == null || justifiesLoad(selected, isSelectedReady, candidate)) {
+        if (selected == null || shouldLoadShard(selected, isSelectedReady, candidate)) {
           isSelectedReady = false;
           selected = candidate;
         } else if (candidate.node.nodeId().equals(entry.owner())
@@ -269,7 +269,7 @@ public final class WorkerRouter {
    * Returns whether scans should wait for loads on {@code target}. A slow source is no reason: the
    * loads would make the target look slow in turn. Nor is one that stalls on its own first loads.
    */
-  private boolean justifiesLoad(Candidate source, boolean isSourceReady, Candidate target) {
+  private boolean shouldLoadShard(Candidate source, boolean isSourceReady, Candidate target) {
     return source.isUnresponsive
         && !target.isUnresponsive
         && !monitor.isFaulty(target.peer)
