@@ -69,6 +69,51 @@ One slow node caused loads on a dozen others for half a minute, and p99 was 26 s
 
 **Wrong guess: a standby that gets any scan is in use.** Routing evens out every fluctuation, so all standbys got some, and none could make room. Under a quarter of the scans of the node's busiest shard now counts as unused.
 
+## Lightweight nodes
+
+`bench fan-out slow-nodes --count 45 --clients 120 --mean-latency 2500ms --weak-nodes 3 --cached-shards 12 --duration 30s --faults NONE,NONE,SLOW,ZONE_DOWN,ZONE_RETURN`. A node owns 5.7 shards, and the capacity is about 43 scans/s.
+Three rounds, in which the five variants ran at the same time on six cores of a busy machine. Each cell has scans/s, then p99 in seconds. The first phase is left out. Every answer was right.
+
+| Variant | No fault | One node slowed 10 times | Zone down | Zone returns |
+|---|---|---|---|---|
+| The routing of 49c90383 (`0bec29a5`) | 38, 14, 35; 5.3, 19.8, 4.8 | 15, 23, 16; 33, 13, 33 | 4, 8, 9; 73, 73, 37 | 5, 1, 2; 27, 155, 73 |
+| Ready shards and loads by need, three candidates | 38, 34, 36; 4.7, 4.6, 4.7 | 33, 31, 32; 10, 12, 11 | 19, 17, 18; 9, 12, 11 | 28, 30, 29; 6.5, 5.6, 5.4 |
+| With the fourth candidate (`5e0a4f98`) | 39, 39, 38; 3.8, 5.1, 4.8 | 32, 31, 33; 10, 12, 10 | 19, 20, 8; 19, 14, 38 | 32, 29, 29; 6.2, 6.5, 5.4 |
+| That, with `query.warm_standbys=false` | 42, 36, 37; 5.1, 4.8, 4.5 | 28, 30, 31; 14, 12, 10 | 6, 17, 11; 63, 21, 23 | 30, 29, 32; 6.3, 7.9, 5.1 |
+| That, with standbys and three times as frequent checks for late tasks (not kept) | 38, 34, 42; 4.9, 7.6, 4.7 | 34, 39, 31; 8, 5, 10 | 11, 22, 17; 24, 9, 17 | 33, 31, 30; 5.3, 6.7, 6.0 |
+| **No fourth candidate in an outage** (kept; run later, without the slow phase) | 45, 41, 41; 3.8, 5.3, 4.4 (first phase) | | 19, 17, 18; 10, 10, 10 | 29, 28, 29; 5.5, 6.6, 5.2 |
+
+- The fourth candidate raises the busy time from 87% to 96%, and throughput by 8%. **In an outage it did harm**, which RingSimulation had not shown, because a failover costs it no memory. It doubled the loads, so the planner now withdraws it.
+- Standbys in advance gain nothing in the steady state, but shorten an outage's first seconds. They stay on. This model's loads cost what they did before stored segments.
+- More frequent checks may shorten the slow node's p99; three runs do not settle it, and their CPU cost is unknown.
+
+## Real nodes with CPU quotas
+
+`bench peak --scale 0.008 --key-count 400000 --node-cpu 2.3 --weak-nodes 3 --set cache.disk_size=0 --set cache.memory_size=480MiB --connections 400 --lookups 40 --warmup 55s --duration 25s --events zone-down --event-duration 30s`
+on a 32-core virtual machine: 12 nodes, 160 million rows, 300 clients. The versions alternated, each with its own `--dir`, so later runs start from a balanced layout. The host withheld about a quarter of the CPU time, and throughput was still rising in the measured time.
+All 18 sampled answers of each finished run were right. Times are ms, of the typical funnel.
+
+| | Full size, 49c90383 | Its routing in the model (`0bec29a5`) | `5e0a4f98` |
+|---|---|---|---|
+| Scans/s | 86 | 109, 137, 192 | 171, 176 |
+| Time taken | 3,114 | 2,751, 2,038, 1,595 | 1,659, 1,634 |
+| Half of the nodes are done | 455 | 98, 169, 170 | 903, 762 |
+| 90% are done | 1,158 | 1,904, 1,518, 1,256 | 1,476, 1,419 |
+| The last is done | 2,906 | 2,742, 2,027, 1,588 | 1,651, 1,625 |
+| The long tail, over the time taken | 56% | 30%, 25%, 21% | 11%, 13% |
+| Up to the 90%: waiting for a core; for the task; computing | 87%; 9%; 3% | 76%; 11%; 2% | 78%; 13%; 1% |
+| Scans in which one of three nodes was last | 37% | 99%, 95%, 98% (the weak ones) | 65%, 57% |
+| Scan p99 (s) | 9.3 | 8.2, 8.5, 5.9 | 5.8, 3.8 |
+| Lookup p99 (ms) | 152 | 290, 320, 260 | 350, 330 |
+| Outage and 30 s after the restart: scans/s; p99 (s) | | 105, 128, 113; 4.9, 6.7, 6.8 | 109, 189; 6.0, 2.6 |
+| First scans from empty caches (s) | 54 | 22, 12, 11 | 27, 7 |
+
+The model has the full-size shape: the median node is idle, and a few weak neighbors hold every scan. With 12 nodes, 90% is the second to last, which understates the long tail.
+The new routing spreads the queues, but **its gain in throughput is not established**: the ranges overlap. Lookups are somewhat slower, probably because no node is idle.
+
+**The third run of `5e0a4f98` was stopped after 230 s without a report**; the others took 169 to 178 s. It had used the CPU time of a whole run, and its logs were lost. The cause is unknown.
+A returned zone needs over 30 s to start and load, so these runs do not cover its takeover. The slow node and the sale were not compared on real nodes.
+
 ## What stands in the way
 
 - **Tasks are still bound when they are sent.** A queued task moves only by a hedge, which needs all its shards to be ready elsewhere. Moving a part would not help that query, whose other part keeps its position in the queue.

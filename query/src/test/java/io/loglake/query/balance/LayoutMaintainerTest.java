@@ -170,10 +170,9 @@ class LayoutMaintainerTest {
   @Test
   void replacesASingleNodeSoonerThanAZone() {
     String third = getEntry().candidates().get(2);
-    String fourth = getEntry().candidates().get(3);
     List.of(owner, third).forEach(nodeId -> setState(nodeId, NodeInfo.State.DOWN));
     runRounds(Duration.ofMinutes(10));
-    assertThat(getEntry().candidates()).containsExactly(standby, owner, third, fourth);
+    assertThat(getEntry().candidates()).containsExactly(standby, owner, third);
 
     setState(third, NodeInfo.State.UP);
     runRounds(Duration.ofMinutes(1));
