@@ -25,6 +25,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Telling a power loss from a rollback](design/power-loss-or-rollback.md)
 - [Secondary indexes: rare partition values and ids](design/secondary-indexes.md)
 - [Sort order: bucket key first](design/sort-order.md)
+- [Stored segments](design/stored-segments.md)
 - [A text index in daily files](design/text-index.md)
 
 ## Kafka, ingest and import
@@ -40,6 +41,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [A Kafka node starts only if every patch applies](design/kafka-patch-check.md)
 - [Quiet tables: no permanent reader, and a longer interval](design/quiet-tables.md)
 - [A source position names content](design/source-positions.md)
+- [Avro, Protobuf and type widening](design/record-formats.md)
 - [Source topics, stalls and the clock of retention](design/source-topics.md)
 
 ## Cache
@@ -55,6 +57,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [New files at 850 query nodes: push the slices](design/fresh-file-reads.md)
 - [The cost of live segments](design/live-segments.md)
 - [The cost of a cache miss](design/loads.md)
+- [Scans of old rows beside dashboards](design/old-scans.md)
 - [Reuse of partial results](design/reused-results.md)
 - [Shared scans and cheaper loads](design/shared-scans.md)
 - [Streamed scans](design/streamed-scans.md)
@@ -73,6 +76,8 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Queries in key order, and samples](design/key-order.md)
 - [Lookups: latency beside scans, and CPU time](design/lookups.md)
 - [The CPU cost of a scan at peak](design/peak-scan-cost.md)
+- [One shape for the scan path](design/scan-plan-and-splits.md)
+- [The cost that ignores the range, on a full-size node](design/fixed-cost-at-full-size.md)
 - [Scan kernels: runs, batched misses and a span index](design/scan-kernels.md)
 - [Top lists over millions of groups](design/top-groups.md)
 
@@ -86,6 +91,8 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [One memory budget per process](design/memory-budget.md)
 - [Message overhead: packets and thread wake-ups](design/message-overhead.md)
 - [Memory limits and hedges in the merged query module](design/query-memory-after-the-merge.md)
+- [One cost model, and classes by plan](design/cost-model.md)
+- [Letting no node decide a query's latency](design/late-binding.md)
 - [Deadlines and fairness](design/scheduling.md)
 - [Routing around slow nodes](design/slow-nodes.md)
 
@@ -107,6 +114,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Resolve names and types before simplifying](design/resolve-before-simplify.md)
 - [The merged scan path against independent oracles](design/scan-comparison.md)
 - [Calcite parses; our own binder validates and plans](design/sql-planner.md)
+- [Schemas, owners, roles and column grants](design/schemas-and-roles.md)
 - [Time types](design/time-types.md)
 - [One catalog command for a transaction](design/transaction-command.md)
 - [DDL in a transaction waits for the commit](design/transactions.md)
