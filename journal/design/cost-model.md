@@ -47,3 +47,26 @@ Loads run on other threads, so a core whose task waited for one looked free, and
 
 Three searches anywhere in a table made every later one index each segment that it read, and concurrent costly scans each built the same index. Now the third search *in a large segment* builds it, once.
 A build in the background would run outside the limited share, and was not built. This change has no measured gain of its own.
+
+## Measurements
+
+`bench peak --scale 0.0045 --cores 6 --varied-clients 30` with one query node, from new processes and empty caches. Old (49c90383) and new (`d0d70c77`) ran side by side on eight cores each, three times, and swapped cores.
+The new build has other changes too, such as stored segments. All sampled answers equal the oracle. Alone, both reach 430 to 520 scans/s.
+
+| Ordinary scans/s beside `--heavy-clients 100` | 49c90383 | New |
+|---|---|---|
+| 20 to 30 s | 26; 34; 72 | 116; 176; 169 |
+| 30 to 40 s | 26; 32; 22 | 189; 233; 276 |
+| 80 to 100 s | 65; 56; 134 | 260; 305; 324 |
+
+**The floor of half the normal rate within 30 s is missed**: it takes 40 to 60 s. Without any costly client it takes 20 to 30 s. In other runs the compiler took about a third of the node in that time.
+On five shared cores and without stored segments, the rate at 100 to 120 s went from 26 to 137 (one run each).
+
+| The first 45 s of the varied clients on a warm node | 49c90383 | New |
+|---|---|---|
+| Ordinary scans/s | 294; 330; 351 | 286; 311; 352 |
+| Funnel p99, s | 1.44; 1.35; 1.36 | **2.15; 1.88; 1.58** |
+| Varied p50, s | 9.3; 8.9; 8.6 | 5.2; 5.5; 4.4 |
+
+**Something is lost.** Varied scans whose plans look ordinary now start as regular tasks. That brings their median within its floor, but the others' p99 is 1.4 to 1.9 times normal, against a floor of 1.5.
+The likely cause is their first loads and compilation; it was not traced. In both builds some varied scans had not finished 5 s after the end.

@@ -47,3 +47,5 @@ The new build is `1a6fb939`, which also has stored segments, but not yet the que
 | All query nodes restart | **Not normal after 75 s** | 60 s |
 
 **The collapse is gone, but 300 scans/s are not held.** The query nodes keep 24 to 25 cores busy and finish 7 to 18 of the 30 old scans a second. These runs end after 90 s, while the compiler is still busy.
+
+The cause of the failed restart is not known. Two nodes at 50 scans/s served dashboards again after 30 s and were draining their backlog at 70 s. One guess is that all 1,800 clients reconnect to the first node that answers.
