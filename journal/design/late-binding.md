@@ -111,7 +111,7 @@ All 18 sampled answers of each finished run were right. Times are ms, of the typ
 The model has the full-size shape: the median node is idle, and a few weak neighbors hold every scan. With 12 nodes, 90% is the second to last, which understates the long tail.
 The new routing spreads the queues, but **its gain in throughput is not established**: the ranges overlap. Lookups are somewhat slower, probably because no node is idle.
 
-**The third run of `5e0a4f98` was stopped after 230 s without a report**; the others took 169 to 178 s. It had used the CPU time of a whole run, and its logs were lost. The cause is unknown.
+**The third run of `5e0a4f98` was stopped after 230 s without a report**; the others took 169 to 178 s. It had used the CPU time of a whole run, and its logs were lost. The cause is unknown. Three consecutive runs of the final routing on one `--dir` with six nodes, an outage and a sale did not repeat it, and their 54 sampled answers were right.
 A returned zone needs over 30 s to start and load, so these runs do not cover its takeover. The slow node and the sale were not compared on real nodes.
 
 ## What stands in the way
