@@ -127,6 +127,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Row changes, views, cursors and grants, tested through clients](design/client-test-of-statements.md)
 - [The cost of all correctness fixes together](design/cost-of-fixes.md)
 - [What the merge of 451359f costs in speed](design/cost-of-the-merge.md)
+- [What splits, admission, stored segments and the new routing cost together](design/cost-of-the-scan-redesign.md)
 - [Benchmarks of earlier commits](design/earlier-benchmarks.md)
 - [Benchmarks of 0.1.2 and 0.1.3](design/benchmarks-of-0.1.3.md)
 - [The peak at full size](design/full-size-peak.md)

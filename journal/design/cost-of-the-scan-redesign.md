@@ -1,0 +1,28 @@
+# What splits, admission, stored segments and the new routing cost together
+
+## The peak with warm caches
+
+`bin/loglake bench peak --scale 0.008 --nodes query=4,blob=3,writer=2,catalog=3,kafka=1 --warmup 60s --duration 30s --grace 15s --samples 12`, three alternating runs on a quiet 32-core AMD EPYC virtual machine.
+All sampled answers equaled the oracle.
+
+| | 49c90383 | b1ee8ef5 |
+|---|---|---|
+| Scans a second | 1,331; 1,367; 1,409 | 1,237; 1,272; 1,254 |
+| Funnel p99, ms | 312; 307; 297 | 377; 326; 337 |
+| Lookup p99, ms | 41; 37; 40 | 47; 43; 39 |
+
+**Throughput fell by 8%, and the ranges do not overlap.** No change was aimed at this case: four equal nodes whose data fits their memory. The cause is not known.
+The scan benchmark showed no loss from [splits and plans](scan-plan-and-splits.md), so the candidates are the work for each statement (privileges, the plan's cost, the trace),
+the shards that routing now spreads, and the segments of stored files. A scan costs only about 20 ms of CPU here, so a fixed cost weighs far more than at full size.
+
+## Recorded histories
+
+An independent model tester recorded clients under faults, on three `blob,query` nodes with 4 MiB caches and a backfill of 900,000 rows, so that stored segments were written and read.
+
+| Commit | Faults | Records | Right answers | Result |
+|---|---|---|---|---|
+| 3e2d8957, with only the C1 compiler | 11: kills, pauses, cuts, an emptied disk, power loss | 1.30 million | 135, and one unchecked | 11 query outages, with waits of up to 164 s |
+| b1ee8ef5 | 12: those kinds and bit flips | 1.22 million | 1,588 of 1,588 | No loss or outage; two flags |
+
+- **Wrong guess: admission caused the waits.** `-XX:TieredStopAtLevel=1` leaves the Vector API uncompiled, and the threads were in `VectorPacker`. With that flag, an unfinished run of 49c90383 waited up to 38 s. The remaining gap is unexplained.
+- The checker exits with 1 for the two flags. The tester judged both false: a `40001` whose rival replaced the table one snapshot later, and an error that probably came from a connection to a node before its kill.
