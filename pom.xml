@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.loglake</groupId>
   <artifactId>loglake</artifactId>
-  <version>0.1.0</version>
+  <version>${revision}</version>
   <packaging>pom</packaging>
 
   <modules>
@@ -33,6 +33,8 @@
   </modules>
 
   <properties>
+    <!-- The release number. bin/toolchain.sh and io.loglake.core.Release take it from here. -->
+    <revision>0.2.0</revision>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>

@@ -47,6 +47,10 @@ find_maven() {
   maven=$tools_directory/maven/bin/mvn
 }
 
+get_release_number() {
+  sed -n 's|.*<revision>\(.*\)</revision>.*|\1|p' "$root/pom.xml"
+}
+
 # Sets $library_directory to the jars of the current sources. Each version of the sources has its own
 # directory, so a build never changes the jars of a running node.
 build_if_stale() {
@@ -67,9 +71,11 @@ build_if_stale() {
     find "$tools_directory/builds" -mindepth 1 -maxdepth 1 -mtime +7 -exec rm -rf {} +
     rm -rf "$library_directory" "$library_directory.partial"
     mkdir -p "$library_directory.partial/bench"
-    cp bench/target/loglake-bench-*.jar "$library_directory.partial/bench"
+    # The target directories keep the jars of earlier releases.
+    release_number=$(get_release_number)
+    cp "bench/target/loglake-bench-$release_number.jar" "$library_directory.partial/bench"
     IFS=: read -ra jars <<<"$(<cli/target/classpath.txt)"
-    for jar in "${jars[@]}" "$PWD"/cli/target/loglake-cli-*.jar; do
+    for jar in "${jars[@]}" "$PWD/cli/target/loglake-cli-$release_number.jar"; do
       case $jar in
         */target/loglake-*) cp "$jar" "$library_directory.partial" ;;
         *) ln -s "$jar" "$library_directory.partial" ;;

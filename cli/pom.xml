@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.loglake</groupId>
     <artifactId>loglake</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>loglake-cli</artifactId>
 

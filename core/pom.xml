@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.loglake</groupId>
     <artifactId>loglake</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>loglake-core</artifactId>
 
@@ -32,4 +32,13 @@
       <version>2.2</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -2,6 +2,7 @@ package io.loglake.cli;
 
 import com.google.common.collect.Iterables;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.Release;
 import io.loglake.core.config.Units;
 import io.loglake.server.NodeProcess;
 import io.loglake.server.config.Logging;
@@ -25,7 +26,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "loglake",
     description = "A log warehouse: records from Kafka, exact answers in SQL.",
-    version = "LogLake 0.1.0",
+    versionProvider = Main.VersionProvider.class,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     usageHelpAutoWidth = true,
@@ -43,6 +44,13 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
   private static final Pattern SECRET_OPTION =
       Pattern.compile("--(set|url|sql-url)(=.*)?", Pattern.DOTALL);
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"LogLake " + Release.NUMBER};
+    }
+  }
 
   private Main() {}
 

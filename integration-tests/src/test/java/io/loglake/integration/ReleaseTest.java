@@ -2,6 +2,7 @@ package io.loglake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.core.Release;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +48,12 @@ class ReleaseTest {
                 "")
             .requireSuccess();
 
+    assertThat(Release.NUMBER).matches("\\d+\\.\\d+\\.\\d+");
+    assertThat(archive).endsWith("/loglake-" + Release.NUMBER + ".tar.gz");
+    assertThat(
+            Programs.run(List.of(installation.resolve("bin/loglake").toString(), "--version"), "")
+                .requireSuccess())
+        .isEqualTo("LogLake " + Release.NUMBER + "\n");
     assertThat(installation.resolve("lib")).isDirectoryNotContaining("glob:**/loglake-bench-*");
     assertThat(
             Programs.run(
