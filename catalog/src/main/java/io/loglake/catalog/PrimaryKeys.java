@@ -1,30 +1,26 @@
 package io.loglake.catalog;
 
-import com.google.common.base.Splitter;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.PrimaryKey;
 import io.loglake.core.table.TableDefinition;
+import io.loglake.core.type.TypeKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
-/**
- * The table option {@code primary_key}, which lists column names with commas between them. SQL
- * statements enforce it, so a table that has one cannot have a topic or an import.
- */
+/** Validates the table options of a {@link PrimaryKey}. */
 public final class PrimaryKeys {
+  private static final List<String> KEY_OPTIONS =
+      List.of(TableOptions.MERGE_ENGINE, TableOptions.SEQUENCE_COLUMN);
+
   private PrimaryKeys() {}
 
-  /** Returns no name for a table without a key. */
-  public static List<String> listColumnNames(Map<String, String> options) {
-    return options.get(TableOptions.PRIMARY_KEY) instanceof String names
-        ? Splitter.on(',').splitToList(names)
-        : List.of();
-  }
-
-  /** Returns the option's value. */
+  /** Returns the value of the option {@code primary_key}. */
   public static String formatOption(List<String> columnNames) {
     if (columnNames.stream().anyMatch(name -> name.contains(","))) {
       throw createUnsupportedError("a comma in the name of a primary key column");
@@ -35,8 +31,9 @@ public final class PrimaryKeys {
   /** Validates the key, and returns {@code options} with the default {@code bucket_by}. */
   static Map<String, String> completeOptions(
       String tableName, List<ColumnDefinition> columns, Map<String, String> options) {
-    List<String> keyNames = listColumnNames(options);
+    List<String> keyNames = PrimaryKey.listColumnNames(options);
     if (keyNames.isEmpty()) {
+      checkNoKeyOption(options);
       return options;
     }
     if (TableOptions.parse(tableName, options).hasTopic()) {
@@ -48,7 +45,7 @@ public final class PrimaryKeys {
     }
     List<String> bucketNames =
         keyNames.stream()
-            .map(name -> getColumn(columns, name))
+            .map(name -> getKeyColumn(columns, name))
             .filter(
                 column ->
                     TableDefinitions.hasKeyType(column.type(), TableDefinitions.BUCKET_KEY_TYPES))
@@ -60,26 +57,100 @@ public final class PrimaryKeys {
       throw createUnsupportedError(
           "a primary key without the bucket_by column, which is an INTEGER, BIGINT, VARCHAR or UUID,");
     }
+    checkMergeEngine(options);
+    if (options.get(TableOptions.SEQUENCE_COLUMN) instanceof String name) {
+      result.put(TableOptions.SEQUENCE_COLUMN, resolveSequenceColumn(columns, keyNames, name));
+    }
+    if (TableOptions.parse(tableName, options).hasTopic()
+        || KEY_OPTIONS.stream().anyMatch(options::containsKey)) {
+      keyNames.forEach(name -> checkCanonicalType(getKeyColumn(columns, name)));
+    }
     return result;
   }
 
+  private static void checkNoKeyOption(Map<String, String> options) {
+    for (String key : KEY_OPTIONS) {
+      if (options.containsKey(key)) {
+        throw new LogLakeException(
+            ErrorCode.INVALID_PARAMETER_VALUE,
+            "Table option %s needs a PRIMARY KEY".formatted(key));
+      }
+    }
+  }
+
+  private static void checkMergeEngine(Map<String, String> options) {
+    String engine = options.getOrDefault(TableOptions.MERGE_ENGINE, "deduplicate");
+    if (engine.equalsIgnoreCase("deduplicate")) {
+      return;
+    }
+    if (!engine.equalsIgnoreCase("first_row")) {
+      throw TableOptions.createValueError(
+          TableOptions.MERGE_ENGINE, engine, "'deduplicate' or 'first_row'");
+    }
+    if (options.containsKey(TableOptions.SEQUENCE_COLUMN)) {
+      throw TableOptions.createValueError(
+          TableOptions.MERGE_ENGINE, engine, "'deduplicate' in a table with a sequence_column");
+    }
+  }
+
+  /** As in the other options, a name that no column has matches one in another case. */
+  private static String resolveSequenceColumn(
+      List<ColumnDefinition> columns, List<String> keyNames, String name) {
+    ColumnDefinition column =
+        findColumn(columns, name::equals)
+            .or(() -> findColumn(columns, name::equalsIgnoreCase))
+            .orElseThrow(() -> createUndefinedError(name, "table option sequence_column"));
+    if (!column.type().isLongBacked()
+        || column.type().kind() == TypeKind.BOOLEAN
+        || keyNames.contains(column.name())) {
+      throw TableOptions.createValueError(
+          TableOptions.SEQUENCE_COLUMN,
+          name,
+          "an INTEGER, BIGINT, DECIMAL, DATE or TIMESTAMP column outside the primary key");
+    }
+    return column.name();
+  }
+
+  private static void checkCanonicalType(ColumnDefinition column) {
+    if (!PrimaryKey.isCanonicalType(column.type())) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "The primary key of a table with a topic or a merge engine cannot have a column of type %s: column=%s"
+              .formatted(column.type(), column.name()));
+    }
+  }
+
+  static void checkNotSequenceColumn(TableDefinition table, String columnName) {
+    if (columnName.equals(table.options().get(TableOptions.SEQUENCE_COLUMN))) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "Column \"%s\" cannot be dropped, because the table option sequence_column names it"
+              .formatted(columnName));
+    }
+  }
+
   static void checkNotInKey(TableDefinition table, String columnName) {
-    if (listColumnNames(table.options()).contains(columnName)) {
+    if (PrimaryKey.listColumnNames(table.options()).contains(columnName)) {
       throw new LogLakeException(
           ErrorCode.INVALID_TABLE_DEFINITION,
           "Column \"%s\" is in the primary key".formatted(columnName));
     }
   }
 
-  private static ColumnDefinition getColumn(List<ColumnDefinition> columns, String name) {
-    return columns.stream()
-        .filter(column -> column.name().equals(name))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new LogLakeException(
-                    ErrorCode.UNDEFINED_COLUMN,
-                    "Column \"%s\" of the primary key does not exist".formatted(name)));
+  private static ColumnDefinition getKeyColumn(List<ColumnDefinition> columns, String name) {
+    return findColumn(columns, name::equals)
+        .orElseThrow(() -> createUndefinedError(name, "the primary key"));
+  }
+
+  private static Optional<ColumnDefinition> findColumn(
+      List<ColumnDefinition> columns, Predicate<String> nameFilter) {
+    return columns.stream().filter(column -> nameFilter.test(column.name())).findFirst();
+  }
+
+  private static LogLakeException createUndefinedError(String columnName, String referrer) {
+    return new LogLakeException(
+        ErrorCode.UNDEFINED_COLUMN,
+        "Column \"%s\" of %s does not exist".formatted(columnName, referrer));
   }
 
   private static LogLakeException createUnsupportedError(String feature) {

@@ -8,6 +8,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.ColumnNames;
 import io.loglake.core.table.FieldPath;
+import io.loglake.core.table.PrimaryKey;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.type.DataType;
@@ -40,6 +41,8 @@ public final class TableDefinitions {
           TableOptions.PARTITION_BY,
           TableOptions.BUCKET_BY,
           TableOptions.PRIMARY_KEY,
+          TableOptions.MERGE_ENGINE,
+          TableOptions.SEQUENCE_COLUMN,
           TableOptions.SOURCE,
           TableOptions.KAFKA_TOPIC);
   private static final String DROPPED_NAME_PREFIX = "_dropped_column_";
@@ -61,7 +64,7 @@ public final class TableDefinitions {
     }
     List<Column> columns = new ArrayList<>(Column.HIDDEN_COLUMNS);
     definitions.forEach(definition -> insertColumn(columns, definition, 0));
-    List<String> keyNames = PrimaryKeys.listColumnNames(options);
+    List<String> keyNames = PrimaryKey.listColumnNames(options);
     columns.replaceAll(column -> keyNames.contains(column.name()) ? column.withNotNull() : column);
     String bucketKey = options.get(TableOptions.BUCKET_BY);
     String timeColumn = options.get(TableOptions.TIME_COLUMN);
@@ -209,7 +212,8 @@ public final class TableDefinitions {
         TableOptions.PRIMARY_KEY,
         PrimaryKeys.formatOption(
             Lists.transform(
-                PrimaryKeys.listColumnNames(options), key -> key.equals(name) ? newName : key)));
+                PrimaryKey.listColumnNames(options), key -> key.equals(name) ? newName : key)));
+    options.replace(TableOptions.SEQUENCE_COLUMN, name, newName);
     listFieldIdsByOption(schema)
         .forEach(
             (key, fieldIds) ->
@@ -225,6 +229,7 @@ public final class TableDefinitions {
   public static TableDefinition dropColumn(TableDefinition table, String name) {
     Column column = getDeclaredColumn(table, name);
     PrimaryKeys.checkNotInKey(table, name);
+    PrimaryKeys.checkNotSequenceColumn(table, name);
     listFieldIdsByOption(table.schema())
         .forEach(
             (key, fieldIds) -> {

@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Units;
+import io.loglake.core.table.PrimaryKey;
 import io.loglake.core.table.TableDefinition;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +39,9 @@ public record TableOptions(
   public static final String TIME_COLUMN = "time_column";
   public static final String PARTITION_BY = "partition_by";
   public static final String BUCKET_BY = "bucket_by";
-  public static final String PRIMARY_KEY = "primary_key";
+  public static final String PRIMARY_KEY = PrimaryKey.COLUMNS_OPTION;
+  public static final String MERGE_ENGINE = PrimaryKey.MERGE_ENGINE_OPTION;
+  public static final String SEQUENCE_COLUMN = PrimaryKey.SEQUENCE_COLUMN_OPTION;
   public static final String SOURCE = "source";
   public static final String KAFKA_TOPIC = "kafka_topic";
   public static final String KAFKA_PARTITIONS = "kafka_partitions";
@@ -58,6 +61,8 @@ public record TableOptions(
           PARTITION_BY,
           BUCKET_BY,
           PRIMARY_KEY,
+          MERGE_ENGINE,
+          SEQUENCE_COLUMN,
           SOURCE,
           KAFKA_TOPIC,
           KAFKA_PARTITIONS,

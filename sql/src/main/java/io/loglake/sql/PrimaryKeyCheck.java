@@ -1,10 +1,10 @@
 package io.loglake.sql;
 
-import io.loglake.catalog.PrimaryKeys;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.PrimaryKey;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.type.DataType;
@@ -79,7 +79,7 @@ record PrimaryKeyCheck(Transaction transaction, StatementEnvironment environment
                 TableWrite.createTruncation(table),
                 TableWrite.createInsertion(table, added.insertedRows(), added.insertedFiles())));
     String columnList =
-        PrimaryKeys.listColumnNames(table.options()).stream()
+        PrimaryKey.listColumnNames(table.options()).stream()
             .map(StatementParser::quoteIdentifier)
             .collect(Collectors.joining(", "));
     Column bucketKey = table.schema().getColumn(table.schema().bucketFieldId());

@@ -2,9 +2,9 @@ package io.loglake.sql;
 
 import com.google.common.base.Ascii;
 import io.loglake.catalog.Catalog.ColumnDefinition;
-import io.loglake.catalog.PrimaryKeys;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.PrimaryKey;
 import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.sql.parser.Command.SchemaPrivilege;
@@ -168,7 +168,7 @@ final class SearchPath implements NameResolver {
   public Optional<List<String>> findPrimaryKey(TableReference reference) {
     return catalog
         .findTable(resolveName(reference).toCatalogName())
-        .map(table -> PrimaryKeys.listColumnNames(table.options()))
+        .map(table -> PrimaryKey.listColumnNames(table.options()))
         .filter(names -> !names.isEmpty());
   }
 
