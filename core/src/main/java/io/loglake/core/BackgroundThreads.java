@@ -26,6 +26,9 @@ public final class BackgroundThreads {
    */
   private static final int NICE_INCREMENT = 10;
 
+  /** Gives about an eighth of a core that a background thread also uses. */
+  private static final int DEFERRED_NICE_INCREMENT = 19;
+
   private static final int PRIO_PROCESS = 0;
 
   /** On Linux, the id 0 names the calling thread, and the process id names the main thread. */
@@ -40,11 +43,20 @@ public final class BackgroundThreads {
 
   /** Returns a factory of daemon threads whose names are {@code namePrefix} and a number. */
   public static ThreadFactory createFactory(String namePrefix) {
+    return createFactory(namePrefix, NICE_INCREMENT);
+  }
+
+  /** As {@link #createFactory(String)}, for work that no query waits for, which yields to scans. */
+  public static ThreadFactory createDeferredFactory(String namePrefix) {
+    return createFactory(namePrefix, DEFERRED_NICE_INCREMENT);
+  }
+
+  private static ThreadFactory createFactory(String namePrefix, int niceIncrement) {
     ThreadFactory factory = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
     return task ->
         factory.newThread(
             () -> {
-              lowerPriority(CALLING_THREAD_ID, NICE_INCREMENT);
+              lowerPriority(CALLING_THREAD_ID, niceIncrement);
               task.run();
             });
   }

@@ -25,6 +25,15 @@ class BackgroundThreadsTest {
   }
 
   @Test
+  void givesDeferredThreadsTheLowestPriority() throws IOException {
+    FutureTask<Integer> task = new FutureTask<>(BackgroundThreadsTest::readNiceValue);
+
+    BackgroundThreads.createDeferredFactory("test-").newThread(task).start();
+
+    assertThat(Futures.await(task)).isEqualTo(Math.min(19, readNiceValue() + 19));
+  }
+
+  @Test
   void givesNestedThreadsTheSamePriority() {
     int nestedNice = runInBackground(() -> runInBackground(BackgroundThreadsTest::readNiceValue));
 

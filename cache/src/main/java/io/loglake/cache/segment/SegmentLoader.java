@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * at a time, and each skips what is cached by then, which merges concurrent misses. {@link
  * LoadMemory} bounds their heap. There are more threads than cores, so that fetching overlaps
  * decoding. Small segments and lookups have their own threads, so they never wait behind a cold
- * scan. Thread-safe.
+ * scan. So have <em>deferred</em> builds, which no query waits for and which yield to scans.
+ * Thread-safe.
  */
 public final class SegmentLoader implements AutoCloseable {
   public static final int SMALL_SEGMENT_ROWS = 100_000;
@@ -49,6 +50,7 @@ public final class SegmentLoader implements AutoCloseable {
   private final LoadQueue lookupLoads;
   private final LoadQueue smallLoads;
   private final LoadQueue largeLoads;
+  private final ThreadPoolExecutor deferredBuilds;
   private final AtomicLong nextSequence = new AtomicLong();
   private final Counter remoteBytes;
   private final Counter recoveredLoads;
@@ -98,6 +100,9 @@ public final class SegmentLoader implements AutoCloseable {
         new LoadQueue(
             createExecutor(
                 BackgroundThreads.createFactory("cache-large-load-"), 2 * node.coreCount() + 1));
+    deferredBuilds =
+        createExecutor(
+            BackgroundThreads.createDeferredFactory("cache-deferred-"), 1 + node.coreCount() / 2);
     memory = new LoadMemory(node.heapBytes() / 4);
     node.meterRegistry()
         .gauge("loglake.cache.load.memory.bytes", memory, LoadMemory::getReservedBytes);
@@ -254,6 +259,27 @@ public final class SegmentLoader implements AutoCloseable {
     return requestBuild(segment, priority, CpuAccount.NONE, score, false, action);
   }
 
+  /** As {@link #requestBuild}, for a segment that no query reads yet. */
+  public CompletableFuture<Result> requestDeferredBuild(
+      Segment segment, float score, Consumer<SegmentBuilder> action) {
+    CompletableFuture<Result> result = new CompletableFuture<>();
+    submitTask(
+        deferredBuilds,
+        segment,
+        createDeferredTask(() -> runBuild(segment, score, action, null, result)));
+    return result;
+  }
+
+  /** Runs {@code action}, which must not wait for a deferred build, on the threads of those. */
+  public CompletableFuture<Void> runDeferred(Runnable action) {
+    return CompletableFuture.runAsync(
+        action, task -> deferredBuilds.execute(createDeferredTask(task)));
+  }
+
+  private Task createDeferredTask(Runnable action) {
+    return new Task(ReadPriority.BACKGROUND, 0, nextSequence.getAndIncrement(), action);
+  }
+
   private CompletableFuture<Result> requestBuild(
       Segment segment,
       ReadPriority priority,
@@ -302,6 +328,7 @@ public final class SegmentLoader implements AutoCloseable {
   public void close() {
     // Queued loads still run, so that no request is left pending.
     List.of(lookupLoads, smallLoads, largeLoads).forEach(queue -> queue.executor.shutdown());
+    deferredBuilds.shutdown();
   }
 
   private void submitBuild(

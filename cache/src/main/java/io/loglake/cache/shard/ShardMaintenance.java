@@ -8,6 +8,7 @@ import io.loglake.cache.segment.IndexBuilder;
 import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.ReadContext;
 import io.loglake.cache.segment.Segment;
+import io.loglake.cache.segment.SegmentBuilder;
 import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.Futures;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -179,10 +182,10 @@ public final class ShardMaintenance {
     return !set.isFresh() && set.estimatedRowCount >= SegmentLoader.SMALL_SEGMENT_ROWS;
   }
 
-  private static void buildIndexesInUse(List<FileSet> replacedSets, FileSet newSet) {
+  private void buildIndexesInUse(List<FileSet> replacedSets, FileSet newSet) {
     if (isIndexedInBackground(newSet)) {
       Map<IndexType, Float> scoreByType = IndexBuilder.findIndexesInUse(listSegments(replacedSets));
-      newSet.segments.forEach(segment -> IndexBuilder.buildIndexes(segment, scoreByType));
+      buildIndexes(newSet, scoreByType);
     }
   }
 
@@ -314,7 +317,7 @@ public final class ShardMaintenance {
     Map<IndexType, Float> scoreByType =
         IndexBuilder.findIndexesInUse(listSegments(findQueriedSets(set)));
     scoreByType.replaceAll((type, score) -> type.isOptional() ? 0 : score);
-    set.segments.forEach(segment -> IndexBuilder.buildIndexes(segment, scoreByType));
+    buildIndexes(set, scoreByType);
   }
 
   /** Returns the cached sets of recently queried shards that overlap {@code set} in time. */
@@ -361,10 +364,38 @@ public final class ShardMaintenance {
             .findFirst()
             .orElse(Structure.RUNS);
     Futures.await(
-            table
-                .getLoader()
-                .requestLoad(segment, required, loadedColumns, ReadPriority.BACKGROUND, score))
+            requestBuild(
+                segment,
+                score,
+                builder -> builder.loadFromFiles(required, loadedColumns, ReadPriority.BACKGROUND)))
         .releaseBlocks();
+  }
+
+  private CompletableFuture<SegmentLoader.Result> requestBuild(
+      Segment segment, float score, Consumer<SegmentBuilder> action) {
+    return isDeferred(segment)
+        ? table.getLoader().requestDeferredBuild(segment, score, action)
+        : table.getLoader().requestBuild(segment, ReadPriority.BACKGROUND, score, action);
+  }
+
+  /**
+   * Returns whether a build of {@code segment} yields to scans. It does not if it has fresh rows,
+   * if scans may wait for it, or if the node serves no scans yet.
+   */
+  private boolean isDeferred(Segment segment) {
+    return segment.getFiles().getFirst().level() > 0
+        && (shard.hasRecentQuery()
+            ? listSegments(shard.getView(table.getLatest(), true).getFileSets()).stream()
+                .noneMatch(segment::equals)
+            : table.getShards().values().stream()
+                .anyMatch(other -> other.hasRecentQuery() && !other.warmColumns.isEmpty()));
+  }
+
+  private void buildIndexes(FileSet set, Map<IndexType, Float> scoreByType) {
+    for (Segment segment : set.segments) {
+      Futures.await(
+          table.getLoader().runDeferred(() -> IndexBuilder.buildIndexes(segment, scoreByType)));
+    }
   }
 
   /**
@@ -439,11 +470,8 @@ public final class ShardMaintenance {
                   Stream.concat(mergedColumns.stream(), Stream.ofNullable(clusterColumn))
                       .toList()));
       // The wait ignores interrupts, because the build reads the blocks of the readers.
-      table
-          .getLoader()
-          .requestBuild(
+      requestBuild(
               segment,
-              ReadPriority.BACKGROUND,
               OWNED_SCORE,
               builder -> builder.mergeSegments(readers, mergedColumns, clusterColumn))
           .join()
