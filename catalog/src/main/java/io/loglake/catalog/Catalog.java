@@ -5,6 +5,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.KeyChange;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableDefinition;
@@ -111,6 +112,9 @@ public interface Catalog extends Membership {
       List<DataFile> removedFiles,
       List<DataFile> addedFiles,
       @Nullable Duration expectedRetention);
+
+  /** As the other overload, for a merge, retention or publication of a table with a primary key. */
+  CommitResult replaceFiles(FileChange change, @Nullable Duration expectedRetention);
 
   default CommitResult replaceFiles(
       long tableId,
@@ -221,7 +225,8 @@ public interface Catalog extends Membership {
    * What a transaction changes in the files of one table.
    *
    * @param table the definition with which the transaction wrote its new rows
-   * @param operation INSERT, DELETE or TRUNCATE
+   * @param operation INSERT, DELETE or TRUNCATE; or APPEND without a {@code keyChange}, which
+   *     stages the files as records of a table with a primary key
    * @param minInsertedMillis the lowest time of the new rows, if a DELETE adds any beside the files
    *     that it rewrites
    */
@@ -232,7 +237,8 @@ public interface Catalog extends Membership {
       List<DataFile> addedFiles,
       List<DataFile> removedRejectedFiles,
       List<DataFile> addedRejectedFiles,
-      @Nullable Long minInsertedMillis) {
+      @Nullable Long minInsertedMillis,
+      @Nullable KeyChange keyChange) {
     public FileChange(
         TableDefinition table,
         TableChange.Operation operation,
@@ -247,6 +253,7 @@ public interface Catalog extends Membership {
           addedFiles,
           removedRejectedFiles,
           addedRejectedFiles,
+          null,
           null);
     }
   }

@@ -1,5 +1,6 @@
 package io.loglake.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.Hashing;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -15,13 +16,28 @@ import org.jspecify.annotations.Nullable;
  * @param parsingFingerprint {@link #computeParsingFingerprint} of the definition that the records
  *     were parsed with, or 0 for rows that were not parsed. The commit conflicts if it is out of
  *     date, so a record produced after ADD COLUMN cannot lose the new field.
+ * @param tombstoneFiles the records that delete a key; see {@link StagedBatch}
  */
 public record Checkpoint(
     long tableId,
     List<SourceRange> ranges,
     List<DataFile> dataFiles,
     List<DataFile> rejectedFiles,
-    long parsingFingerprint) {
+    long parsingFingerprint,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DataFile> tombstoneFiles) {
+  public Checkpoint {
+    tombstoneFiles = Objects.requireNonNullElse(tombstoneFiles, List.of());
+  }
+
+  public Checkpoint(
+      long tableId,
+      List<SourceRange> ranges,
+      List<DataFile> dataFiles,
+      List<DataFile> rejectedFiles,
+      long parsingFingerprint) {
+    this(tableId, ranges, dataFiles, rejectedFiles, parsingFingerprint, List.of());
+  }
+
   public Checkpoint(
       long tableId,
       List<SourceRange> ranges,
@@ -31,7 +47,8 @@ public record Checkpoint(
   }
 
   public Checkpoint withRanges(List<SourceRange> newRanges) {
-    return new Checkpoint(tableId, newRanges, dataFiles, rejectedFiles, parsingFingerprint);
+    return new Checkpoint(
+        tableId, newRanges, dataFiles, rejectedFiles, parsingFingerprint, tombstoneFiles);
   }
 
   /** Returns a positive value that changes when DDL changes how a record becomes a row. */

@@ -83,7 +83,8 @@ public final class RowWriter {
                           .map(file -> file.times().minMillis())
                           .min(Long::compare)
                           .orElse(null)
-                      : null));
+                      : null,
+                  null));
     }
   }
 

@@ -12,6 +12,7 @@ import io.loglake.core.storage.BucketPaths;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.PrimaryKey;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
@@ -85,12 +86,27 @@ public final class CheckpointWriter {
       List<Checkpoint.SourceRange> ranges,
       List<Batch> rows,
       List<Batch> rejectedRows) {
+    return writeFiles(table, ranges, rows, rejectedRows, List.of());
+  }
+
+  /** As the other overload, with batches of {@link PrimaryKey#createTombstoneSchema}. */
+  public Checkpoint writeFiles(
+      TableDefinition table,
+      List<Checkpoint.SourceRange> ranges,
+      List<Batch> rows,
+      List<Batch> rejectedRows,
+      List<Batch> tombstones) {
+    PrimaryKey key = PrimaryKey.findKey(table).orElse(null);
     return new Checkpoint(
         table.tableId(),
         ranges,
-        writeFile(table.tableId(), table.schema(), rows),
-        writeFile(table.tableId(), TableSchema.REJECTED_RECORDS, rejectedRows),
-        Checkpoint.computeParsingFingerprint(table));
+        writeFile(table.tableId(), table.schema(), rows, key == null),
+        writeFile(table.tableId(), TableSchema.REJECTED_RECORDS, rejectedRows, false),
+        Checkpoint.computeParsingFingerprint(table),
+        key == null
+            ? List.of()
+            : writeFile(
+                table.tableId(), key.createTombstoneSchema(table.schema()), tombstones, false));
   }
 
   /**
@@ -140,7 +156,9 @@ public final class CheckpointWriter {
         .toList();
   }
 
-  private List<DataFile> writeFile(long tableId, TableSchema schema, List<Batch> batches) {
+  /** {@code isScanned} is whether query nodes read the file, and so receive its slices. */
+  private List<DataFile> writeFile(
+      long tableId, TableSchema schema, List<Batch> batches, boolean isScanned) {
     if (batches.stream().allMatch(batch -> batch.rowCount() == 0)) {
       return List.of();
     }
@@ -156,13 +174,11 @@ public final class CheckpointWriter {
         && batches.stream().mapToLong(Batch::getSizeBytes).sum() > targetFileBytes) {
       int partCount = (int) (encoded.content().length / targetFileBytes);
       return splitBatches(batches, partCount).stream()
-          .flatMap(part -> writeFile(tableId, schema, part).stream())
+          .flatMap(part -> writeFile(tableId, schema, part, isScanned).stream())
           .toList();
     }
     CompletableFuture<Void> push =
-        schema.equals(TableSchema.REJECTED_RECORDS)
-            ? CompletableFuture.completedFuture(null)
-            : slices.pushSlices(tableId, encoded);
+        isScanned ? slices.pushSlices(tableId, encoded) : CompletableFuture.completedFuture(null);
     uploadFile(path, encoded.content());
     Futures.await(push.completeOnTimeout(null, MAX_PUSH_DELAY.toMillis(), TimeUnit.MILLISECONDS));
     return List.of(encoded.file());

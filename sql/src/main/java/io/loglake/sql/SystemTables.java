@@ -88,7 +88,7 @@ final class SystemTables {
                                         createRow(
                                             table.getDefinition().name(),
                                             entry.getKey(),
-                                            entry.getValue().nextOffset(),
+                                            table.getVisibleOffset(entry.getKey()),
                                             entry.getValue().topicId()))));
     schema.defineTable(
         "files",
@@ -105,7 +105,7 @@ final class SystemTables {
                                         table.getDefinition().name(),
                                         file.path(),
                                         file.level(),
-                                        file.rowCount(),
+                                        table.getKeyState().countLiveRows(file),
                                         file.sizeBytes(),
                                         file.buckets().start(),
                                         file.buckets().end(),

@@ -3,6 +3,7 @@ package io.loglake.sql;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.KeyState;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
@@ -45,6 +46,11 @@ record UncommittedTable(TableDefinition definition, Optional<TableSnapshot> comm
   @Override
   public long getErasureVersion() {
     return committed.map(TableSnapshot::getErasureVersion).orElse(0L);
+  }
+
+  @Override
+  public KeyState getKeyState() {
+    return committed.map(TableSnapshot::getKeyState).orElse(KeyState.EMPTY);
   }
 
   @Override

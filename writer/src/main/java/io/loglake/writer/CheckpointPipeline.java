@@ -89,8 +89,7 @@ final class CheckpointPipeline implements AutoCloseable {
     lastAppendNanos = System.nanoTime();
     long sizeBytes = converted.batches().getSizeBytes();
     convertedBatches.add(converted);
-    hasRecords |=
-        converted.batches().rows().rowCount() + converted.batches().rejectedRows().rowCount() > 0;
+    hasRecords |= converted.batches().countRecords() > 0;
     bufferedBytes += sizeBytes;
     context.memory().addBytes(sizeBytes);
     if (bufferedBytes >= context.checkpointBytes()) {

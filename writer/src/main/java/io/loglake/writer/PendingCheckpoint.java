@@ -61,7 +61,7 @@ final class PendingCheckpoint {
         ranges.stream().map(ReadSession.Range::session).collect(Collectors.toSet());
     List<RecordConverter.Batches> batches =
         convertedBatches.stream()
-            .map(converted -> converted.retainSessions(table.schema(), sessions).batches())
+            .map(converted -> converted.retainSessions(table, sessions).batches())
             .toList();
     Checkpoint checkpoint =
         context
@@ -70,7 +70,8 @@ final class PendingCheckpoint {
                 table,
                 ranges.stream().map(ReadSession.Range::toSourceRange).toList(),
                 batches.stream().map(RecordConverter.Batches::rows).toList(),
-                batches.stream().map(RecordConverter.Batches::rejectedRows).toList());
+                batches.stream().map(RecordConverter.Batches::rejectedRows).toList(),
+                batches.stream().map(RecordConverter.Batches::tombstones).toList());
     if (ranges.size() <= 1) {
       // One range commits whole or not at all, and a stripe must not hold memory while it waits.
       convertedBatches.clear();

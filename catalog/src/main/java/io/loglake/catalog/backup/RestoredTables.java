@@ -14,12 +14,15 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.DeletionVector;
+import io.loglake.core.table.KeyChange;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TimeRange;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -128,15 +131,31 @@ public final class RestoredTables {
         return;
       }
     }
-    Predicate<DataFile> isMissing = file -> !storedPaths.contains(file.path());
+    Optional<String> missingKeyPath =
+        table.getKeyState().streamPaths().filter(path -> !storedPaths.contains(path)).findAny();
+    if (missingKeyPath.isPresent() && !options.partialTableNames().contains(name)) {
+      refusals.add(
+          "--omit-missing-files %1$s or --omit-table %1$s: table=%1$s, path=%2$s"
+              .formatted(name, missingKeyPath.get()));
+      return;
+    }
+    // Without its deletion vector, a file would bring back replaced rows.
+    Predicate<DataFile> isMissing =
+        file ->
+            !storedPaths.contains(file.path())
+                || (table.getKeyState().findVector(file) instanceof DeletionVector vector
+                    && !storedPaths.contains(vector.path()));
     List<DataFile> files =
         table.findFiles(BucketRange.ALL, TimeRange.ALL).stream().filter(isMissing).toList();
     List<DataFile> rejectedFiles = table.getRejectedFiles().stream().filter(isMissing).toList();
-    if (files.isEmpty() && rejectedFiles.isEmpty()) {
+    if (files.isEmpty() && rejectedFiles.isEmpty() && missingKeyPath.isEmpty()) {
       tables.add(table.toImage());
     } else if (options.partialTableNames().contains(name)) {
-      omissions.add("Omitted missing files: " + describeFiles(table, files, rejectedFiles));
-      partialTables.add(removeFiles(table, files, rejectedFiles));
+      omissions.add(
+          "Omitted missing files: "
+              + describeFiles(table, files, rejectedFiles)
+              + missingKeyPath.map(path -> ", firstKeyStatePath=" + path).orElse(""));
+      partialTables.add(removeFiles(table, files, rejectedFiles).retainKeyFiles(storedPaths));
       tables.add(partialTables.getLast().toImage());
     } else {
       refusals.add(
@@ -157,7 +176,12 @@ public final class RestoredTables {
             table.locateFiles(files),
             List.of(),
             rejectedFiles,
-            Map.of()));
+            Map.of(),
+            null,
+            null,
+            table.getKeyState().version() == 0
+                ? null
+                : new KeyChange(table.getKeyState().version(), Map.of())));
   }
 
   private static String describeFiles(

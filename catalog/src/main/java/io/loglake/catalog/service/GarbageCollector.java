@@ -15,6 +15,7 @@ import io.loglake.catalog.state.TableState;
 import io.loglake.catalog.state.TableUpdate;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.TableChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -144,7 +146,9 @@ public final class GarbageCollector {
         continue;
       }
       for (TableUpdate update : Objects.requireNonNull(snapshot.commit()).updates()) {
-        if (!update.addedFiles().isEmpty() || !update.addedRejectedFiles().isEmpty()) {
+        if (!update.addedFiles().isEmpty()
+            || !update.addedRejectedFiles().isEmpty()
+            || update.operation() == TableChange.Operation.COMPACT) {
           continue;
         }
         if (update.removesAllFiles()) {
@@ -213,8 +217,7 @@ public final class GarbageCollector {
     for (SnapshotState snapshot : history.snapshots().subList(1, history.snapshots().size())) {
       Delta.Commit commit = Objects.requireNonNull(snapshot.commit());
       for (TableUpdate update : commit.updates()) {
-        update.addedFiles().forEach(file -> orphans.remove(file.path()));
-        update.addedRejectedFiles().forEach(file -> orphans.remove(file.path()));
+        update.streamAddedPaths().forEach(orphans::remove);
       }
       if (commit.settlement() != null) {
         commit.settlement().manifests().forEach(manifest -> orphans.remove(manifest.path()));
@@ -251,6 +254,19 @@ public final class GarbageCollector {
       }
       update.removedFiles().forEach(removed -> consumer.accept(removed.file().path()));
       update.removedRejectedFiles().forEach(file -> consumer.accept(file.path()));
+      if (update.keyChange() != null && update.operation() != TableChange.Operation.CREATE) {
+        Set<String> keptPaths =
+            Stream.concat(
+                    after.getTable(update.tableId()).getKeyState().streamPaths(),
+                    update.streamAddedPaths())
+                .collect(Collectors.toSet());
+        before
+            .getTable(update.tableId())
+            .getKeyState()
+            .streamPaths()
+            .filter(path -> !keptPaths.contains(path))
+            .forEach(consumer);
+      }
       update.removedFiles().stream()
           .map(TableUpdate.RemovedFile::manifestPath)
           .filter(path -> path != null && !after.getTable(update.tableId()).hasManifest(path))

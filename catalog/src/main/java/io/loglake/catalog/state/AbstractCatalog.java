@@ -6,11 +6,13 @@ import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.CommitResult;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.catalog.Incarnation;
+import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.StagedBatch;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableChange.Operation;
 import io.loglake.core.table.TableDefinition;
@@ -22,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -207,6 +210,14 @@ public abstract class AbstractCatalog implements Catalog {
 
   private TableUpdate createUpdate(FileChange change) {
     long tableId = change.table().tableId();
+    if (change.operation() == Operation.APPEND
+        && change.keyChange() == null
+        && change.table().options().containsKey(TableOptions.PRIMARY_KEY)) {
+      return TableUpdate.createForStaging(
+          tableId,
+          new StagedBatch(0, change.addedFiles(), List.of(), change.addedRejectedFiles(), Map.of()),
+          Map.of());
+    }
     return new TableUpdate(
         tableId,
         change.operation(),
@@ -216,7 +227,9 @@ public abstract class AbstractCatalog implements Catalog {
         change.addedRejectedFiles(),
         change.removedRejectedFiles(),
         Map.of(),
-        change.minInsertedMillis());
+        change.minInsertedMillis(),
+        null,
+        change.keyChange());
   }
 
   @Override
@@ -239,28 +252,37 @@ public abstract class AbstractCatalog implements Catalog {
       List<DataFile> removedFiles,
       List<DataFile> addedFiles,
       @Nullable Duration expectedRetention) {
-    List<TableUpdate.RemovedFile> locations = locateFiles(tableId, removedFiles);
+    return submitReplacement(
+        () ->
+            new TableUpdate(
+                tableId,
+                operation,
+                null,
+                addedFiles,
+                locateFiles(tableId, removedFiles),
+                List.of(),
+                List.of(),
+                Map.of()),
+        expectedRetention);
+  }
+
+  @Override
+  public CommitResult replaceFiles(FileChange change, @Nullable Duration expectedRetention) {
+    return submitReplacement(() -> createUpdate(change), expectedRetention);
+  }
+
+  private CommitResult submitReplacement(
+      Supplier<TableUpdate> updateFactory, @Nullable Duration expectedRetention) {
+    TableUpdate update = updateFactory.get();
     while (true) {
       CommandResult result =
-          submitCommand(
-              new Command.ReplaceFiles(
-                  new TableUpdate(
-                      tableId,
-                      operation,
-                      null,
-                      addedFiles,
-                      locations,
-                      List.of(),
-                      List.of(),
-                      Map.of()),
-                  convertToMillis(expectedRetention)));
+          submitCommand(new Command.ReplaceFiles(update, convertToMillis(expectedRetention)));
       // A file that moved to a manifest in the meantime is still live.
-      List<TableUpdate.RemovedFile> newLocations =
-          result.isApplied() ? locations : locateFiles(tableId, removedFiles);
-      if (newLocations.equals(locations)) {
+      TableUpdate newUpdate = result.isApplied() ? update : updateFactory.get();
+      if (newUpdate.equals(update)) {
         return result.toCommitResult();
       }
-      locations = newLocations;
+      update = newUpdate;
     }
   }
 

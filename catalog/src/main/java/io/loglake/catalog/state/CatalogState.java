@@ -133,6 +133,7 @@ public final class CatalogState {
   public synchronized void applyDelta(Delta delta, int encodedBytes) {
     long sequence = getSequence() + 1;
     SnapshotState snapshot = view.snapshot();
+    Map<Long, TableState> previousTables = snapshot.tables();
     boolean completesProperties = hasPendingProperties;
     switch (delta) {
       case Delta.Commit commit -> {
@@ -165,7 +166,12 @@ public final class CatalogState {
     }
     position = new Position(header.catalogId(), sequence);
     if (delta instanceof Delta.Commit commit) {
-      commit.updates().forEach(update -> notifyChange(update.toChange(commit.snapshotId())));
+      commit
+          .updates()
+          .forEach(
+              update ->
+                  notifyChange(
+                      update.toChange(commit.snapshotId(), previousTables.get(update.tableId()))));
     }
     if (completesProperties
         || delta instanceof Delta.PropertyChange

@@ -7,6 +7,7 @@ import io.loglake.catalog.state.CatalogState.Header;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.StagedBatch;
 import io.loglake.core.table.TableChange.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -296,15 +297,25 @@ public final class CatalogStateMachine {
     TableUpdate pending =
         pendingAppends.getOrDefault(
             checkpoint.tableId(),
-            new TableUpdate(
-                checkpoint.tableId(),
-                Operation.APPEND,
-                null,
-                new ArrayList<>(),
-                List.of(),
-                new ArrayList<>(),
-                List.of(),
-                new TreeMap<>()));
+            isStaged(checkpoint)
+                ? TableUpdate.createForStaging(
+                    checkpoint.tableId(),
+                    new StagedBatch(
+                        0,
+                        new ArrayList<>(),
+                        new ArrayList<>(),
+                        new ArrayList<>(),
+                        new TreeMap<>()),
+                    new TreeMap<>())
+                : new TableUpdate(
+                    checkpoint.tableId(),
+                    Operation.APPEND,
+                    null,
+                    new ArrayList<>(),
+                    List.of(),
+                    new ArrayList<>(),
+                    List.of(),
+                    new TreeMap<>()));
     return findConflict(
             checkpoint.tableId(),
             table ->
@@ -312,14 +323,32 @@ public final class CatalogStateMachine {
                     state.getHeader(), table, pending.positions(), checkpoint))
         .orElseGet(
             () -> {
-              pending.addedFiles().addAll(checkpoint.dataFiles());
-              pending.addedRejectedFiles().addAll(checkpoint.rejectedFiles());
+              if (pending.stagedBatch() instanceof StagedBatch staged) {
+                staged.dataFiles().addAll(checkpoint.dataFiles());
+                staged.tombstoneFiles().addAll(checkpoint.tombstoneFiles());
+                staged.rejectedFiles().addAll(checkpoint.rejectedFiles());
+                checkpoint
+                    .ranges()
+                    .forEach(
+                        range ->
+                            staged
+                                .startOffsets()
+                                .putIfAbsent(range.partition(), range.startOffset()));
+              } else {
+                pending.addedFiles().addAll(checkpoint.dataFiles());
+                pending.addedRejectedFiles().addAll(checkpoint.rejectedFiles());
+              }
               checkpoint
                   .ranges()
                   .forEach(range -> pending.positions().put(range.partition(), range.end()));
               pendingAppends.put(checkpoint.tableId(), pending);
               return CommandResult.createApplied(state.getNextSnapshotId());
             });
+  }
+
+  private boolean isStaged(Checkpoint checkpoint) {
+    return state.getLatestSnapshot().tables().get(checkpoint.tableId()) instanceof TableState table
+        && table.getDefinition().options().containsKey(TableOptions.PRIMARY_KEY);
   }
 
   private CommandResult resetPositions(Command.ResetPositions reset) {

@@ -6,7 +6,10 @@ import io.loglake.catalog.state.TableUpdate.RemovedFile;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.DeletionVector;
+import io.loglake.core.table.KeyChange;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.StagedBatch;
 import io.loglake.core.table.TableChange.Operation;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -77,15 +80,38 @@ final class CommitValidator {
       }
       advanced.put(range.partition(), range.end());
     }
-    return findAddedFileConflict(header, table, checkpoint.dataFiles(), checkpoint.rejectedFiles());
+    return findAddedFileConflict(
+        header,
+        table,
+        checkpoint.dataFiles(),
+        checkpoint.rejectedFiles(),
+        Stream.of(checkpoint.dataFiles(), checkpoint.tombstoneFiles(), checkpoint.rejectedFiles())
+            .flatMap(List::stream)
+            .map(DataFile::path)
+            .toList());
   }
 
   static Optional<String> findConflict(
       CatalogState.Header header, TableState table, TableUpdate update) {
+    if (update.keyChange() instanceof KeyChange change && !change.publishedBatchIds().isEmpty()) {
+      return findFileConflict(header, table, update);
+    }
+    // Row counts are comparable only at the version that the update was computed from.
+    Optional<String> keyConflict = KeyStates.findConflict(table.getKeyState(), update);
+    if (keyConflict.isPresent()) {
+      return keyConflict;
+    }
     List<DataFile> removedFiles = update.removedFiles().stream().map(RemovedFile::file).toList();
-    validateReplacement(update.operation(), removedFiles, update.addedFiles());
     validateReplacement(
-        update.operation(), update.removedRejectedFiles(), update.addedRejectedFiles());
+        update.operation(),
+        removedFiles,
+        update.addedFiles(),
+        table.getKeyState().selectVectors(removedFiles).values().stream()
+            .mapToLong(DeletionVector::rowCount)
+            .sum(),
+        KeyStates.countNewlyDeletedRows(table.getKeyState(), update));
+    validateReplacement(
+        update.operation(), update.removedRejectedFiles(), update.addedRejectedFiles(), 0, 0);
     if (removedFiles.isEmpty() && update.removedRejectedFiles().isEmpty()) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE, "A replacement must remove at least one file");
@@ -120,6 +146,9 @@ final class CommitValidator {
   /** Throws {@code SERIALIZATION_FAILURE} unless the precondition {@code read} is known to hold. */
   static void checkUnchanged(CatalogState state, Command.TableRead read) {
     TableState table = state.getLatestSnapshot().tables().get(read.tableId());
+    if (table != null && read.excludesAppends()) {
+      checkNoStagedRecords(table);
+    }
     if (table != null && table.getVersion() <= read.snapshotId()) {
       return;
     }
@@ -146,6 +175,9 @@ final class CommitValidator {
    */
   static long checkNoNewRows(CatalogState state, long tableId, long snapshotId) {
     TableState table = state.getLatestSnapshot().tables().get(tableId);
+    if (table != null) {
+      checkNoStagedRecords(table);
+    }
     if (table == null || table.getVersion() <= snapshotId) {
       return snapshotId;
     }
@@ -164,6 +196,18 @@ final class CommitValidator {
     return table.getVersion();
   }
 
+  private static void checkNoStagedRecords(TableState table) {
+    if (table.getKeyState().stagedBatches().stream()
+        .flatMap(StagedBatch::streamFiles)
+        .findAny()
+        .isPresent()) {
+      throw new LogLakeException(
+          ErrorCode.SERIALIZATION_FAILURE,
+          "TRUNCATE or DROP TABLE would remove records that the transaction could not yet read; retry it, or use DELETE: table="
+              + table.getDefinition().name());
+    }
+  }
+
   private static List<TableUpdate> listUpdatesAfter(
       CatalogState state, long tableId, long snapshotId) {
     return state.listSnapshotsAfter(snapshotId).stream()
@@ -175,7 +219,7 @@ final class CommitValidator {
 
   private static boolean appendsFiles(TableUpdate update) {
     return update.operation() == Operation.APPEND
-        && !(update.addedFiles().isEmpty() && update.addedRejectedFiles().isEmpty());
+        && update.streamAddedPaths().findAny().isPresent();
   }
 
   static Optional<String> findFileConflict(
@@ -188,27 +232,40 @@ final class CommitValidator {
                 .filter(file -> !table.getRejectedFileTree().contains(file)))
         .findFirst()
         .map(file -> "File is not live: path=" + file.path())
+        .or(() -> KeyStates.findConflict(table.getKeyState(), update))
         .or(
             () ->
                 findAddedFileConflict(
-                    header, table, update.addedFiles(), update.addedRejectedFiles()));
+                    header,
+                    table,
+                    update.addedFiles(),
+                    update.addedRejectedFiles(),
+                    KeyStates.listNewPaths(table.getKeyState(), update)));
   }
 
+  /** A deletion vector has no checksum of its rows, so with one only the counts are compared. */
   private static void validateReplacement(
-      Operation operation, List<DataFile> removedFiles, List<DataFile> addedFiles) {
+      Operation operation,
+      List<DataFile> removedFiles,
+      List<DataFile> addedFiles,
+      long removedDeletionCount,
+      long addedDeletionCount) {
     if (operation != Operation.COMPACT && operation != Operation.RETENTION) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE,
           "Expected COMPACT or RETENTION: operation=" + operation);
     }
     validateDistinctPaths(removedFiles.stream().map(DataFile::path).toList());
-    long removedRowCount = removedFiles.stream().mapToLong(DataFile::rowCount).sum();
-    long addedRowCount = addedFiles.stream().mapToLong(DataFile::rowCount).sum();
+    long removedRowCount =
+        removedFiles.stream().mapToLong(DataFile::rowCount).sum() - removedDeletionCount;
+    long addedRowCount =
+        addedFiles.stream().mapToLong(DataFile::rowCount).sum() - addedDeletionCount;
     long removedChecksum = removedFiles.stream().mapToLong(DataFile::rowChecksum).sum();
     long addedChecksum = addedFiles.stream().mapToLong(DataFile::rowChecksum).sum();
     if (addedRowCount > removedRowCount
         || (operation == Operation.COMPACT
-            && (addedRowCount != removedRowCount || addedChecksum != removedChecksum))) {
+            && (addedRowCount != removedRowCount
+                || (removedDeletionCount == 0 && addedChecksum != removedChecksum)))) {
       throw new LogLakeException(
           ErrorCode.DATA_CORRUPTED,
           "%s would change rows: removedRowCount=%d, addedRowCount=%d, removedChecksum=%x, addedChecksum=%x"
@@ -221,20 +278,14 @@ final class CommitValidator {
       CatalogState.Header header,
       TableState table,
       List<DataFile> dataFiles,
-      List<DataFile> rejectedFiles) {
+      List<DataFile> rejectedFiles,
+      List<String> newPaths) {
     return Stream.concat(
             dataFiles.stream().filter(table.getInlineFiles()::contains),
             rejectedFiles.stream().filter(table.getRejectedFileTree()::contains))
         .findFirst()
         .map(file -> "File is already live: path=" + file.path())
-        .or(
-            () ->
-                findPathConflict(
-                    header,
-                    table.getDefinition().tableId(),
-                    Stream.concat(dataFiles.stream(), rejectedFiles.stream())
-                        .map(DataFile::path)
-                        .toList()));
+        .or(() -> findPathConflict(header, table.getDefinition().tableId(), newPaths));
   }
 
   private static Optional<String> findPathConflict(

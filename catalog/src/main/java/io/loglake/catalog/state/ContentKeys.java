@@ -3,6 +3,7 @@ package io.loglake.catalog.state;
 import com.google.common.hash.Hashing;
 import io.loglake.catalog.Checkpoint;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.KeyChange;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -30,6 +31,10 @@ final class ContentKeys {
       }
       case Command.ReplaceFiles(TableUpdate update, _) -> {
         hasher.putLong(-update.tableId());
+        // A publication of duplicates adds no file.
+        if (update.keyChange() instanceof KeyChange change) {
+          change.publishedBatchIds().forEach(hasher::putLong);
+        }
         files =
             Stream.of(
                     update.removedFiles().stream().map(TableUpdate.RemovedFile::file).toList(),

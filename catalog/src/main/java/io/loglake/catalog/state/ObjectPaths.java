@@ -17,11 +17,12 @@ public final class ObjectPaths {
   public static final String BACKUP_PREFIX = ObjectStore.CATALOG_PREFIX + "backups/";
   public static final String CLAIM_PREFIX = ObjectStore.CATALOG_PREFIX + "claims/";
   private static final Pattern TABLE_OBJECT =
-      Pattern.compile("tables/(\\w+)/(\\d{1,18})/(\\d{1,18})-\\w+\\.(?:parquet|manifest)");
+      Pattern.compile(
+          "tables/(\\w+)/(\\d{1,18})/(\\d{1,18})-\\w+\\.(?:parquet|manifest|deletions)");
 
   private ObjectPaths() {}
 
-  /** The parts of a data file or manifest path. */
+  /** The parts of the path of a data file, manifest or deletion vector. */
   public record TableObject(String storageId, long tableId, long uploadEpoch) {
     public boolean isFenced(long currentEpoch) {
       return uploadEpoch < currentEpoch - COMMITTABLE_EPOCH_COUNT;

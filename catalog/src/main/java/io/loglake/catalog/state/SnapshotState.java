@@ -90,9 +90,8 @@ public record SnapshotState(
         commit.settlement() == null ? 0 : BYTES_PER_FILE * commit.settlement().paths().size();
     for (TableUpdate update : commit.updates()) {
       int fileCount =
-          update.addedFiles().size()
+          (int) update.streamAddedPaths().count()
               + update.removedFiles().size()
-              + update.addedRejectedFiles().size()
               + update.removedRejectedFiles().size();
       heapBytes +=
           BYTES_PER_TABLE_UPDATE

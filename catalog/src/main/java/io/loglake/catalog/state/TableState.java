@@ -7,6 +7,7 @@ import io.loglake.catalog.state.TableUpdate.RemovedFile;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.KeyState;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableDefinition;
@@ -44,6 +45,7 @@ public final class TableState implements TableSnapshot {
   private final FileTree rejectedFiles;
   private final TreePMap<Integer, SourcePosition> positions;
   private final ArrivalDelays arrivalDelays;
+  private final KeyState keyState;
   private final ManifestStore manifestStore;
 
   /** The serialized form. Earlier versions wrote no {@code arrivalDelays}. */
@@ -57,7 +59,8 @@ public final class TableState implements TableSnapshot {
       List<ManifestReference> manifests,
       List<DataFile> rejectedFiles,
       Map<Integer, SourcePosition> positions,
-      @Nullable ArrivalDelays arrivalDelays) {
+      @Nullable ArrivalDelays arrivalDelays,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable KeyState keyState) {
     /** Returns this table for the catalog that restores it. */
     Image withVersion(long newVersion) {
       return new Image(
@@ -70,7 +73,8 @@ public final class TableState implements TableSnapshot {
           manifests,
           rejectedFiles,
           positions,
-          arrivalDelays == null ? null : arrivalDelays.resetCatalogTime());
+          arrivalDelays == null ? null : arrivalDelays.resetCatalogTime(),
+          keyState);
     }
   }
 
@@ -85,7 +89,9 @@ public final class TableState implements TableSnapshot {
       FileTree rejectedFiles,
       TreePMap<Integer, SourcePosition> positions,
       ArrivalDelays arrivalDelays,
+      KeyState keyState,
       ManifestStore manifestStore) {
+    this.keyState = keyState;
     this.definition = definition;
     this.version = version;
     this.erasureVersion = erasureVersion;
@@ -111,6 +117,7 @@ public final class TableState implements TableSnapshot {
         FileTree.EMPTY,
         TreePMap.empty(),
         ArrivalDelays.EMPTY,
+        KeyState.EMPTY,
         manifestStore);
   }
 
@@ -126,6 +133,7 @@ public final class TableState implements TableSnapshot {
         FileTree.EMPTY.update(image.rejectedFiles(), List.of()),
         TreePMap.from(image.positions()),
         Objects.requireNonNullElse(image.arrivalDelays(), ArrivalDelays.EMPTY),
+        Objects.requireNonNullElse(image.keyState(), KeyState.EMPTY),
         manifestStore);
   }
 
@@ -140,7 +148,8 @@ public final class TableState implements TableSnapshot {
         getManifests(),
         rejectedFiles.listFiles(),
         positions,
-        arrivalDelays.groupsByMagnitude().isEmpty() ? null : arrivalDelays);
+        arrivalDelays.groupsByMagnitude().isEmpty() ? null : arrivalDelays,
+        keyState.equals(KeyState.EMPTY) ? null : keyState);
   }
 
   /** Applies {@code update}, which is a part of {@code commit}. */
@@ -192,6 +201,7 @@ public final class TableState implements TableSnapshot {
         FileTree.EMPTY,
         positions,
         arrivalDelays,
+        KeyState.EMPTY,
         manifestStore);
   }
 
@@ -199,9 +209,12 @@ public final class TableState implements TableSnapshot {
       long snapshotId, TableUpdate update, ArrivalDelays newDelays) {
     List<DataFile> removedInlineFiles = new ArrayList<>();
     Map<String, List<Integer>> removedEntries = new HashMap<>();
-    long newRowCount = rowCount + update.addedFiles().stream().mapToLong(DataFile::rowCount).sum();
+    long newRowCount =
+        rowCount
+            + update.addedFiles().stream().mapToLong(DataFile::rowCount).sum()
+            - KeyStates.countNewlyDeletedRows(keyState, update);
     for (RemovedFile removed : update.removedFiles()) {
-      newRowCount -= removed.file().rowCount();
+      newRowCount -= keyState.countLiveRows(removed.file());
       if (removed.manifestPath() == null) {
         removedInlineFiles.add(removed.file());
       } else {
@@ -229,7 +242,9 @@ public final class TableState implements TableSnapshot {
     return new TableState(
         Objects.requireNonNullElse(update.definition(), definition),
         snapshotId,
-        update.operation().erasesRows() ? snapshotId : erasureVersion,
+        update.operation().erasesRows() || KeyStates.completesErasure(keyState, update)
+            ? snapshotId
+            : erasureVersion,
         newRowCount,
         fileCount + update.addedFiles().size() - update.removedFiles().size(),
         inlineFiles.update(update.addedFiles(), removedInlineFiles),
@@ -237,6 +252,26 @@ public final class TableState implements TableSnapshot {
         rejectedFiles.update(update.addedRejectedFiles(), update.removedRejectedFiles()),
         newPositions,
         newDelays,
+        KeyStates.applyUpdate(keyState, snapshotId, update),
+        manifestStore);
+  }
+
+  /**
+   * Returns this table without the staged files and tombstone files outside {@code storedPaths}.
+   */
+  public TableState retainKeyFiles(Set<String> storedPaths) {
+    return new TableState(
+        definition,
+        version,
+        erasureVersion,
+        rowCount,
+        fileCount,
+        inlineFiles,
+        manifests,
+        rejectedFiles,
+        positions,
+        arrivalDelays,
+        KeyStates.retainFiles(keyState, storedPaths),
         manifestStore);
   }
 
@@ -262,6 +297,7 @@ public final class TableState implements TableSnapshot {
         rejectedFiles,
         positions,
         arrivalDelays,
+        keyState,
         manifestStore);
   }
 
@@ -340,6 +376,7 @@ public final class TableState implements TableSnapshot {
     inlineFiles.listFiles().forEach(file -> consumer.accept(file.path()));
     rejectedFiles.listFiles().forEach(file -> consumer.accept(file.path()));
     manifests.keySet().forEach(consumer);
+    keyState.streamPaths().forEach(consumer);
   }
 
   public FileTree getInlineFiles() {
@@ -375,6 +412,11 @@ public final class TableState implements TableSnapshot {
   @Override
   public long getErasureVersion() {
     return erasureVersion;
+  }
+
+  @Override
+  public KeyState getKeyState() {
+    return keyState;
   }
 
   @Override

@@ -2,7 +2,9 @@ package io.loglake.catalog.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.KeyChange;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.StagedBatch;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableChange.Operation;
 import io.loglake.core.table.TableDefinition;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param definition the new definition, with CREATE and ALTER
  * @param positions the source positions that advance; with ALTER and no definition, all positions
  * @param minInsertedMillis see {@link io.loglake.catalog.Catalog.FileChange}
+ * @param stagedBatch the new records of a table with a primary key
  */
 public record TableUpdate(
     long tableId,
@@ -29,7 +33,9 @@ public record TableUpdate(
     List<DataFile> addedRejectedFiles,
     List<DataFile> removedRejectedFiles,
     Map<Integer, SourcePosition> positions,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long minInsertedMillis) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long minInsertedMillis,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StagedBatch stagedBatch,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable KeyChange keyChange) {
   public TableUpdate(
       long tableId,
       Operation operation,
@@ -48,7 +54,37 @@ public record TableUpdate(
         addedRejectedFiles,
         removedRejectedFiles,
         positions,
+        null,
+        null,
         null);
+  }
+
+  static TableUpdate createForStaging(
+      long tableId, StagedBatch batch, Map<Integer, SourcePosition> positions) {
+    return new TableUpdate(
+        tableId,
+        Operation.APPEND,
+        null,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        positions,
+        null,
+        batch,
+        null);
+  }
+
+  /** Returns the paths of the objects that the table may not have had before this update. */
+  public Stream<String> streamAddedPaths() {
+    return Stream.concat(
+        Stream.of(
+                addedFiles.stream(),
+                addedRejectedFiles.stream(),
+                Stream.ofNullable(stagedBatch).flatMap(StagedBatch::streamFiles))
+            .flatMap(Function.identity())
+            .map(DataFile::path),
+        Stream.ofNullable(keyChange).flatMap(KeyChange::streamAddedPaths));
   }
 
   /** A file to remove, and its manifest entry if it is settled. */
@@ -90,7 +126,10 @@ public record TableUpdate(
                 List.of(),
                 files.addedRejectedFiles,
                 List.of(),
-                Map.of()));
+                Map.of(),
+                null,
+                files.stagedBatch,
+                files.keyChange));
       } else {
         existingTableUpdates.add(files);
       }
@@ -111,12 +150,15 @@ public record TableUpdate(
     return operation == Operation.DROP || operation == Operation.TRUNCATE;
   }
 
-  TableChange toChange(long snapshotId) {
+  TableChange toChange(long snapshotId, @Nullable TableState previous) {
     return new TableChange(
         tableId,
         snapshotId,
         operation,
         addedFiles,
-        removedFiles.stream().map(RemovedFile::file).toList());
+        removedFiles.stream().map(RemovedFile::file).toList(),
+        previous != null
+            && removedFiles.stream()
+                .anyMatch(removed -> previous.getKeyState().findVector(removed.file()) != null));
   }
 }

@@ -129,7 +129,9 @@ class CommitTimeCheckTest {
         List.of(),
         List.of(),
         Map.of(),
-        minInsertedMillis);
+        minInsertedMillis,
+        null,
+        null);
   }
 
   private static Command createTransaction(TableUpdate update, Command.TableCommand... commands) {

@@ -6,6 +6,8 @@ import io.loglake.core.type.TypeKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,5 +75,28 @@ public record PrimaryKey(
         .filter(column -> column.name().equals(name))
         .findFirst()
         .orElseThrow();
+  }
+
+  /**
+   * Returns the schema of the records that delete a key of a table with {@code schema}: the key
+   * columns, the sequence column, which may be NULL, and the hidden columns.
+   */
+  public TableSchema createTombstoneSchema(TableSchema schema) {
+    return new TableSchema(
+        Stream.of(
+                columns.stream(),
+                Stream.ofNullable(sequenceColumn).map(Column::withoutNotNull),
+                Column.HIDDEN_COLUMNS.stream())
+            .flatMap(Function.identity())
+            .distinct()
+            .toList(),
+        schema.bucketFieldId(),
+        containsTimeColumn(schema) ? schema.timeFieldId() : Column.ARRIVAL_TIME.fieldId(),
+        List.of());
+  }
+
+  /** Returns whether all versions of a key have the same time. */
+  public boolean containsTimeColumn(TableSchema schema) {
+    return columns.contains(schema.getColumn(schema.timeFieldId()));
   }
 }

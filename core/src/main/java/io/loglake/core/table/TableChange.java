@@ -4,14 +4,26 @@ import java.util.List;
 
 /**
  * The data files that one commit added to and removed from a table. With {@code COMPACT}, both
- * lists hold exactly the same rows.
+ * lists hold exactly the same rows, unless {@code hasDeletionVectors}.
+ *
+ * @param hasDeletionVectors whether a removed file had a deletion vector
  */
 public record TableChange(
     long tableId,
     long snapshotId,
     Operation operation,
     List<DataFile> addedFiles,
-    List<DataFile> removedFiles) {
+    List<DataFile> removedFiles,
+    boolean hasDeletionVectors) {
+  public TableChange(
+      long tableId,
+      long snapshotId,
+      Operation operation,
+      List<DataFile> addedFiles,
+      List<DataFile> removedFiles) {
+    this(tableId, snapshotId, operation, addedFiles, removedFiles, false);
+  }
+
   /** The kind of commit. */
   public enum Operation {
     CREATE,

@@ -34,6 +34,28 @@ public interface TableSnapshot {
     return 0;
   }
 
-  /** Returns the committed position of each source partition that has one. */
+  /** Readers must omit the rows in the deletion vectors of this state from {@link #findFiles}. */
+  default KeyState getKeyState() {
+    return KeyState.EMPTY;
+  }
+
+  /**
+   * Returns the first offset of {@code partition} whose record queries do not see; 0 without a
+   * position.
+   */
+  default long getVisibleOffset(int partition) {
+    for (StagedBatch batch : getKeyState().stagedBatches()) {
+      if (batch.startOffsets().get(partition) instanceof Long offset) {
+        return offset;
+      }
+    }
+    return getSourcePositions().get(partition) instanceof SourcePosition position
+        ? position.nextOffset()
+        : 0;
+  }
+
+  /**
+   * Returns the committed position of each source partition that has one, staged records included.
+   */
   Map<Integer, SourcePosition> getSourcePositions();
 }

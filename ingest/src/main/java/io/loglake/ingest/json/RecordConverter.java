@@ -79,10 +79,23 @@ public final class RecordConverter {
   private boolean hasMatchedField;
   private @Nullable String forcedRejectionReason;
 
-  /** The result of the records added since the previous call of {@link #takeBatches}. */
-  public record Batches(Batch rows, Batch rejectedRows) {
+  /**
+   * The result of the records added since the previous call of {@link #takeBatches}.
+   *
+   * @param tombstones the records that delete a key, with the columns of {@link
+   *     PrimaryKey#createTombstoneSchema}, or none
+   */
+  public record Batches(Batch rows, Batch rejectedRows, Batch tombstones) {
+    public Batches(Batch rows, Batch rejectedRows) {
+      this(rows, rejectedRows, new Batch(List.of(), 0));
+    }
+
+    public int countRecords() {
+      return rows.rowCount() + rejectedRows.rowCount() + tombstones.rowCount();
+    }
+
     public long getSizeBytes() {
-      return rows.getSizeBytes() + rejectedRows.getSizeBytes();
+      return rows.getSizeBytes() + rejectedRows.getSizeBytes() + tombstones.getSizeBytes();
     }
   }
 

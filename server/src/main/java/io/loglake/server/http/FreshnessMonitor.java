@@ -6,7 +6,6 @@ import io.loglake.core.BackgroundThreads;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
-import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.ingest.SourceTopics;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -18,7 +17,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -92,21 +90,15 @@ public final class FreshnessMonitor implements AutoCloseable {
   private double measureFreshnessSeconds(TableSnapshot table) {
     recordRequest();
     return historiesByTableId.get(getTableId(table)) instanceof EndOffsetHistory history
-        ? history.estimateAgeNanos(getNextOffsets(table), System.nanoTime(), maxSampleAgeNanos)
+        ? history.estimateAgeNanos(table::getVisibleOffset, System.nanoTime(), maxSampleAgeNanos)
             / 1e9
         : 0;
   }
 
   private OptionalLong advanceToSavedSample(TableSnapshot table) {
     return historiesByTableId.get(getTableId(table)) instanceof EndOffsetHistory history
-        ? history.advanceToSavedSample(getNextOffsets(table))
+        ? history.advanceToSavedSample(table::getVisibleOffset)
         : OptionalLong.empty();
-  }
-
-  private static IntToLongFunction getNextOffsets(TableSnapshot table) {
-    Map<Integer, SourcePosition> positions = table.getSourcePositions();
-    return partition ->
-        positions.get(partition) instanceof SourcePosition position ? position.nextOffset() : 0;
   }
 
   private void runRound(FreshnessMetric metric) {
