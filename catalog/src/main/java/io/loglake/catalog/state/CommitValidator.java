@@ -93,13 +93,14 @@ final class CommitValidator {
 
   static Optional<String> findConflict(
       CatalogState.Header header, TableState table, TableUpdate update) {
-    if (update.keyChange() instanceof KeyChange change && !change.publishedBatchIds().isEmpty()) {
-      return findFileConflict(header, table, update);
-    }
-    // Row counts are comparable only at the version that the update was computed from.
-    Optional<String> keyConflict = KeyStates.findConflict(table.getKeyState(), update);
-    if (keyConflict.isPresent()) {
-      return keyConflict;
+    // Row counts are comparable only with the deletion vectors that the update was computed from.
+    if (update.keyChange() != null || table.getKeyState().version() != 0) {
+      Optional<String> conflict = findFileConflict(header, table, update);
+      if (conflict.isPresent()
+          || (update.keyChange() instanceof KeyChange change
+              && !change.publishedBatchIds().isEmpty())) {
+        return conflict;
+      }
     }
     List<DataFile> removedFiles = update.removedFiles().stream().map(RemovedFile::file).toList();
     validateReplacement(

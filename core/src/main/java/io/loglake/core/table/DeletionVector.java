@@ -6,11 +6,16 @@ package io.loglake.core.table;
  *
  * @param rowCount the number of positions
  * @param fileRowCount the number of rows of the data file, deleted or not
- * @param isErasure whether a DELETE requires the prompt removal of these rows from the file
+ * @param erasureId positive if a DELETE requires the prompt removal of these rows from the file,
+ *     and larger for a later DELETE; otherwise 0
  */
 public record DeletionVector(
-    String path, int sizeBytes, int rowCount, long fileRowCount, boolean isErasure) {
-  public DeletionVector withErasure() {
-    return new DeletionVector(path, sizeBytes, rowCount, fileRowCount, true);
+    String path, int sizeBytes, int rowCount, long fileRowCount, long erasureId) {
+  public boolean isErasure() {
+    return erasureId > 0;
+  }
+
+  public DeletionVector withErasureId(long newErasureId) {
+    return new DeletionVector(path, sizeBytes, rowCount, fileRowCount, newErasureId);
   }
 }
