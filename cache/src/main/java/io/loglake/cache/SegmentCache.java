@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.dictionary.DictionaryBudget;
+import io.loglake.cache.segment.BuildPacer;
 import io.loglake.cache.segment.IndexPolicy;
 import io.loglake.cache.segment.KeyOrdinalBudget;
 import io.loglake.cache.segment.KeyOrdinals;
@@ -85,6 +86,7 @@ public final class SegmentCache implements AutoCloseable {
   private final KeySegments keySegments;
   private final ValueSegments valueSegments;
   private final Semaphore largeBuildPermits;
+  private final BuildPacer buildPacer;
   private final IndexPolicy indexPolicy;
   private final ReplacementBudget replacementBudget;
 
@@ -161,7 +163,9 @@ public final class SegmentCache implements AutoCloseable {
     // A shard has one round at a time, which mostly waits for the loader.
     maintenanceThreads =
         Executors.newCachedThreadPool(BackgroundThreads.createFactory("cache-maintenance-"));
-    indexPolicy = new IndexPolicy(clock, maintenanceThreads, largeBuildPermits, node.heapBytes());
+    buildPacer = new BuildPacer(node.coreCount());
+    indexPolicy =
+        new IndexPolicy(clock, maintenanceThreads, largeBuildPermits, buildPacer, node.heapBytes());
     scheduler =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("cache-scheduler").factory());
@@ -237,6 +241,7 @@ public final class SegmentCache implements AutoCloseable {
     }
     boolean isHousekeepingDue = roundCount++ % ROUNDS_PER_HOUSEKEEPING == 0;
     List<CompletableFuture<Void>> rounds = new ArrayList<>();
+    buildPacer.updateWarmUp(!isWarm());
     columnHeapLimit.dropExcessColumns(tables.values());
     for (TableCache table : tables.values()) {
       table.expireCompactions();
@@ -381,6 +386,10 @@ public final class SegmentCache implements AutoCloseable {
     return loader.getMemory().getReservedBytes()
         + dictionaryBudget.getHeapBytes()
         + readers.getSizeBytes();
+  }
+
+  public BuildPacer getBuildPacer() {
+    return buildPacer;
   }
 
   public long getMemoryBytes() {

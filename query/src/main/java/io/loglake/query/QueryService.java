@@ -1,6 +1,7 @@
 package io.loglake.query;
 
 import com.google.common.collect.Comparators;
+import io.loglake.cache.segment.BuildPacer;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.BackgroundThreads;
@@ -26,6 +27,7 @@ import io.loglake.query.trace.TraceLog;
 import io.loglake.query.worker.Protocol;
 import io.loglake.query.worker.ShardOwnership;
 import io.loglake.query.worker.Worker;
+import io.loglake.query.worker.WorkerLoad;
 import io.loglake.rpc.RelayingRpcClient;
 import io.loglake.rpc.RpcServer;
 import io.loglake.scan.ScanService;
@@ -246,6 +248,7 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
       RelayingRpcClient rpc) {
     QueryService service = new QueryService(node, catalog, scans, server, rpc);
     catalog.addChangeListener(service.scans::applyChange);
+    scans.paceIndexBuilds(service::classifyLoad);
     service.schedule(
         new LayoutMaintainer(node, catalog, service.layouts, rpc, System::nanoTime)::runRound,
         LayoutMaintainer.ROUND_INTERVAL);
@@ -270,6 +273,16 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
   @Override
   public List<String> explainQuery(Request request) {
     return coordinator.explainQuery(request);
+  }
+
+  private BuildPacer.Load classifyLoad() {
+    WorkerLoad load = worker.measureLoad();
+    if (!load.hasQueue()) {
+      return BuildPacer.Load.IDLE;
+    }
+    return router.getMonitor().isBehind(load.backlogNanos())
+        ? BuildPacer.Load.BEHIND
+        : BuildPacer.Load.BUSY;
   }
 
   private void pingPeers() {

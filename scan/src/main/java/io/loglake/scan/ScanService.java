@@ -2,6 +2,7 @@ package io.loglake.scan;
 
 import io.loglake.cache.CacheSettings;
 import io.loglake.cache.SegmentCache;
+import io.loglake.cache.segment.BuildPacer;
 import io.loglake.cache.shard.TableCache;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Setting;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Answers table scans of one query node from its cache. Thread-safe. */
@@ -79,6 +81,11 @@ public class ScanService implements AutoCloseable {
   /** Starts the periodic background work of the cache. */
   public void scheduleMaintenance() {
     cache.scheduleMaintenance();
+  }
+
+  /** Makes costly index builds yield to scans by the current {@code load} of this node. */
+  public void paceIndexBuilds(Supplier<BuildPacer.Load> load) {
+    cache.getBuildPacer().setLoadSupplier(load);
   }
 
   /** Returns the source of the rows of {@code shard}, for use by one thread. */

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.segment.BuildPacer;
 import io.loglake.cache.segment.DictionaryLease;
+import io.loglake.cache.segment.IndexCosts;
 import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.ReadContext;
 import io.loglake.cache.segment.SegmentLoader;
@@ -19,11 +21,13 @@ import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Vectors;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +43,7 @@ class IndexPolicyTest {
   private static final class TestType implements IndexType {
     final Queue<Thread> buildThreads = new ConcurrentLinkedQueue<>();
     double bytesPerRow = 2;
+    long stepCpuNanos;
     boolean isFailing;
     boolean needsScanMemory;
 
@@ -65,6 +70,11 @@ class IndexPolicyTest {
       if (isFailing) {
         throw new IllegalStateException("The segment does not suit the index");
       }
+      long endNanos = IndexCosts.getThreadCpuNanos() + stepCpuNanos;
+      while (IndexCosts.getThreadCpuNanos() < endNanos) {
+        Thread.onSpinWait();
+      }
+      reader.getContext().checkCanceled();
       return Block.allocate(new long[0], 64);
     }
   }
@@ -147,6 +157,37 @@ class IndexPolicyTest {
 
     assertThat(failing.buildThreads).hasSize(2);
     assertThat(huge.buildThreads).isEmpty();
+  }
+
+  @Test
+  void busyNodeBuildsOnlyForFrequentRequests() {
+    createTable(SegmentLoader.SMALL_SEGMENT_ROWS + 1000);
+    table.service.paceIndexBuilds(() -> BuildPacer.Load.BUSY);
+    TestType type = new TestType();
+
+    for (int scan = 0; scan < 3 * BREAK_EVEN_SCAN_COUNT; scan++) {
+      assertThat(requestIndex(type, 1)).isFalse();
+      table.advanceClock(Duration.ofMinutes(1));
+    }
+    assertThat(requestIndex(type, BREAK_EVEN_SCAN_COUNT)).isTrue();
+  }
+
+  @Test
+  void costlyBuildWaitsWhileNodeIsBehind() {
+    createTable(SegmentLoader.SMALL_SEGMENT_ROWS + 1000);
+    TestType type = new TestType();
+    type.stepCpuNanos = 50_000_000;
+    CountDownLatch polls = new CountDownLatch(10);
+    table.service.paceIndexBuilds(
+        () -> {
+          if (type.buildThreads.contains(Thread.currentThread())) {
+            polls.countDown();
+          }
+          return polls.getCount() > 0 ? BuildPacer.Load.BEHIND : BuildPacer.Load.IDLE;
+        });
+
+    assertThat(requestIndex(type, BREAK_EVEN_SCAN_COUNT + 1)).isTrue();
+    assertThat(polls.getCount()).isZero();
   }
 
   private void createTable(int rowCount) {

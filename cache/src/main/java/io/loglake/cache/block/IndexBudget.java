@@ -31,7 +31,17 @@ final class IndexBudget {
   /** About the share of a steady score that the requests between two plans make up. */
   private static final double MIN_AGE_SHARE = 0.05;
 
+  /** The share of unused capacity that a plan releases to builds; half of it takes a minute. */
+  private static final double GROWTH_SHARE = 0.06;
+
   private volatile long capacityBytes;
+
+  /**
+   * What new indexes may fill. It follows {@link #capacityBytes} down at once and up slowly, so
+   * that shards which come and go do not cause the same builds again and again.
+   */
+  private volatile long stableCapacityBytes;
+
   private volatile long excessBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -42,6 +52,7 @@ final class IndexBudget {
 
   IndexBudget(long tierBytes) {
     capacityBytes = (long) (PLANNED_SHARE * tierBytes);
+    stableCapacityBytes = capacityBytes;
   }
 
   void registerGauges(MeterRegistry registry) {
@@ -58,8 +69,8 @@ final class IndexBudget {
   boolean admitsIndex(BlockKey key, long sizeBytes, double savedNanos) {
     long totalBytes = usedBytes.get() + sizeBytes;
     return !isBudgeted(key)
-        || totalBytes <= capacityBytes
-        || (totalBytes <= capacityBytes + excessBytes
+        || totalBytes <= stableCapacityBytes
+        || (totalBytes <= stableCapacityBytes + excessBytes
             && computeValue(savedNanos, sizeBytes) > HYSTERESIS * marginalValue);
   }
 
@@ -69,7 +80,13 @@ final class IndexBudget {
         entries.stream().filter(IndexBudget::isRequired).mapToLong(entry -> entry.sizeBytes).sum();
     capacityBytes = Math.max(0, (long) (PLANNED_SHARE * tierBytes) - requiredBytes);
     excessBytes = Math.min((long) (EXCESS_SHARE * tierBytes), capacityBytes / 4);
-    if (usedBytes.get() + excessBytes <= capacityBytes) {
+    stableCapacityBytes =
+        Math.min(
+            capacityBytes,
+            stableCapacityBytes
+                + (long)
+                    Math.ceil(GROWTH_SHARE * Math.max(0, capacityBytes - stableCapacityBytes)));
+    if (usedBytes.get() + excessBytes <= stableCapacityBytes) {
       marginalValue = 0;
       return List.of();
     }
@@ -79,10 +96,10 @@ final class IndexBudget {
             .map(entry -> new ValuedEntry(entry, computeValue(entry)))
             .sorted(Comparator.comparingDouble(ValuedEntry::value).reversed())
             .toList();
-    int safeCount = countFitting(indexes, capacityBytes - excessBytes);
+    int safeCount = countFitting(indexes, stableCapacityBytes - excessBytes);
     marginalValue = safeCount < indexes.size() ? indexes.get(safeCount).value : 0;
     return indexes.stream()
-        .skip(countFitting(indexes, capacityBytes))
+        .skip(countFitting(indexes, stableCapacityBytes))
         .map(ValuedEntry::entry)
         .toList();
   }

@@ -4,8 +4,18 @@ import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads segments for no query. */
-public record BackgroundReadContext(DictionaryLease dictionaries) implements ReadContext {
+/** Reads segments for no query. {@code checkpoint} may delay long work between its steps. */
+public record BackgroundReadContext(DictionaryLease dictionaries, Runnable checkpoint)
+    implements ReadContext {
+  public BackgroundReadContext(DictionaryLease dictionaries) {
+    this(dictionaries, () -> {});
+  }
+
+  @Override
+  public void checkCanceled() {
+    checkpoint.run();
+  }
+
   @Override
   public DictionaryLease getDictionaries() {
     return dictionaries;

@@ -47,12 +47,18 @@ public final class IndexBuilder {
    * Returns those whose build was abandoned without an error, as for lack of memory.
    */
   public static List<IndexType> buildIndexes(Segment segment, Map<IndexType, Float> scoreByType) {
-    return buildIndexes(segment, scoreByType, _ -> {});
+    return buildIndexes(segment, scoreByType, _ -> {}, () -> {});
   }
 
-  /** As the other overload, and passes the types that the budget refuses to {@code onRefusal}. */
+  /**
+   * As the other overload, and passes the types that the budget refuses to {@code onRefusal}. Long
+   * builds run {@code checkpoint} between their steps.
+   */
   static List<IndexType> buildIndexes(
-      Segment segment, Map<IndexType, Float> scoreByType, Consumer<IndexType> onRefusal) {
+      Segment segment,
+      Map<IndexType, Float> scoreByType,
+      Consumer<IndexType> onRefusal,
+      Runnable checkpoint) {
     if (segment.getBlocks().isDropped()) {
       return List.of();
     }
@@ -60,7 +66,7 @@ public final class IndexBuilder {
     try (DictionaryLease dictionaries = segment.table.leaseDictionaries();
         SegmentReader reader =
             new SegmentReader(
-                segment, List.of(), new BackgroundReadContext(dictionaries), _ -> {})) {
+                segment, List.of(), new BackgroundReadContext(dictionaries, checkpoint), _ -> {})) {
       Map<IndexType, Float> scoreByAdaptedType = new HashMap<>();
       scoreByType.forEach(
           (type, score) ->

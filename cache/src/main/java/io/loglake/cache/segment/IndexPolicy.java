@@ -2,49 +2,49 @@ package io.loglake.cache.segment;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Maps;
 import io.loglake.cache.block.ScoreDecay;
-import io.loglake.core.BackgroundThreads;
-import io.loglake.core.cost.IndexEstimate;
+import io.loglake.cache.segment.BuildQueue.Build;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides for all tables of a node when a segment gets an optional index: once several queries have
  * asked for it, the scans of the segment have lost the CPU time of a build, and the memory budget
  * admits it. So builds never cost more than the scans without them. Large segments get it in the
- * background, unless that takes the memory of a query. Thread-safe.
+ * background, unless that takes the memory of a query. A build that takes more than a few scans to
+ * amortize is <em>costly</em>, and yields to scans through a {@link BuildPacer}. Thread-safe.
  */
 public final class IndexPolicy implements AutoCloseable {
   /** The number of queries after which {@link ReadContext#recordUse} reports a repeated use. */
   public static final int MIN_QUERY_COUNT = 3;
 
   private static final int MAX_DEMAND_COUNT = 50_000;
-  private static final int MAX_QUEUED_SEGMENT_COUNT = 4096;
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
   private static final long MIN_BUILD_HEAP_BYTES = 32 << 20;
 
   /** An index that is missing although it was built needs this many times the requests. */
   private static final int RETRY_FACTOR = 8;
 
+  /** The least {@link #computePayback} of a costly build while scans queue: about two minutes. */
+  private static final float MIN_BUSY_PAYBACK = 0.75f;
+
+  /** A queued costly build is dropped if no scan has requested it for this long. */
+  private static final long MAX_REQUEST_AGE_MILLIS = 10_000;
+
   private final Clock clock;
-  private final Executor executor;
   private final Semaphore buildPermits;
-  private final int maxWorkerCount;
+  private final BuildPacer pacer;
+  private final BuildQueue cheapBuilds;
+  private final BuildQueue costlyBuilds;
   private final long buildHeapBytes;
 
   /** Keyed by hash, so that it keeps neither segments nor predicates reachable. */
@@ -54,12 +54,6 @@ public final class IndexPolicy implements AutoCloseable {
           .expireAfterAccess(Duration.ofMinutes(10))
           .executor(Runnable::run)
           .build();
-
-  private final SequencedMap<Segment, Map<IndexType, Float>> queue = new LinkedHashMap<>();
-  private final Set<Segment> runningSegments = new HashSet<>();
-  private CompletableFuture<Void> idleFuture = CompletableFuture.allOf();
-  private int workerCount;
-  private boolean isClosed;
 
   /**
    * The requests for one missing index of one segment.
@@ -79,13 +73,22 @@ public final class IndexPolicy implements AutoCloseable {
     }
   }
 
-  /** Each build takes one of {@code buildPermits}, which other background work shares. */
-  public IndexPolicy(Clock clock, Executor executor, Semaphore buildPermits, long heapBytes) {
+  /** Each cheap build takes one of {@code buildPermits}, which other background work shares. */
+  public IndexPolicy(
+      Clock clock, Executor executor, Semaphore buildPermits, BuildPacer pacer, long heapBytes) {
     this.clock = clock;
-    this.executor = executor;
     this.buildPermits = buildPermits;
-    maxWorkerCount = buildPermits.availablePermits();
-    buildHeapBytes = Math.max(MIN_BUILD_HEAP_BYTES, heapBytes / 16 / maxWorkerCount);
+    this.pacer = pacer;
+    int workerCount = buildPermits.availablePermits();
+    cheapBuilds = new BuildQueue(executor, workerCount, _ -> 0, this::runCheapBuild);
+    costlyBuilds =
+        new BuildQueue(executor, workerCount, this::computePayback, this::runCostlyBuild);
+    buildHeapBytes = Math.max(MIN_BUILD_HEAP_BYTES, heapBytes / 16 / workerCount);
+  }
+
+  /** Returns whether {@code type} is optional, and takes more than a few scans to amortize. */
+  public static boolean isCostly(IndexType type) {
+    return type.isOptional() && getMinScanCount(type) > MIN_QUERY_COUNT;
   }
 
   /** Returns the heap that one build in the background may use. */
@@ -94,17 +97,16 @@ public final class IndexPolicy implements AutoCloseable {
   }
 
   /** Returns a future that completes when no build is queued or running. */
-  public synchronized CompletableFuture<Void> awaitBuilds() {
-    return idleFuture.copy();
+  public CompletableFuture<Void> awaitBuilds() {
+    return CompletableFuture.allOf(cheapBuilds.awaitBuilds(), costlyBuilds.awaitBuilds());
   }
 
   /** Drops the queued builds, and waits until the running ones have released their dictionaries. */
   @Override
   public void close() {
-    synchronized (this) {
-      isClosed = true;
-      queue.clear();
-    }
+    cheapBuilds.close();
+    costlyBuilds.close();
+    pacer.stopPacing();
     awaitBuilds().completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
   }
 
@@ -115,8 +117,7 @@ public final class IndexPolicy implements AutoCloseable {
       IndexType type,
       float weight,
       Supplier<List<IndexType>> companions) {
-    IndexEstimate estimate = Objects.requireNonNull(type.getEstimate());
-    boolean isCheap = estimate.getBreakEvenScanCount() <= MIN_QUERY_COUNT;
+    boolean isCheap = !isCostly(type);
     // A costly index can miss in every scan, and needs this lookup only before its build.
     boolean isRepeated = !isCheap || reader.getContext().recordUse(type);
     boolean isSmall = segment.getEstimatedRowCount() < SegmentLoader.SMALL_SEGMENT_ROWS;
@@ -132,11 +133,14 @@ public final class IndexPolicy implements AutoCloseable {
         demandByHash
             .asMap()
             .merge(hash, new Demand(weight, weight, clock.millis(), false), Demand::addDemand);
-    float minScanCount = (float) Math.max(MIN_QUERY_COUNT, estimate.getBreakEvenScanCount());
+    float minScanCount = getMinScanCount(type);
+    BuildQueue queue = isCheap ? cheapBuilds : costlyBuilds;
     if (!isRepeated
         || (demand.scanCount < minScanCount && !demand.needsScanMemory)
+        // On a busy node the requests must also be frequent, because the segment will be replaced.
+        || (!isCheap && demand.score < MIN_BUSY_PAYBACK * minScanCount && !pacer.isIdle())
         || !reader.shouldBuildIndex(type, demand.score)
-        || isPending(segment, type)
+        || queue.contains(segment, type)
         || !(isCheap || reader.getContext().recordUse(type))) {
       return;
     }
@@ -152,7 +156,7 @@ public final class IndexPolicy implements AutoCloseable {
           .raiseScore(
               reader.getContext().getDictionaries().getCodecs().qualifyKey(type), demand.score);
     } else {
-      queueBuild(segment, types, demand.score);
+      queue.addBuild(new Build(segment, types));
     }
   }
 
@@ -167,40 +171,48 @@ public final class IndexPolicy implements AutoCloseable {
     return Stream.concat(Stream.of(type), companions.get().stream()).distinct().toList();
   }
 
-  private synchronized boolean isPending(Segment segment, IndexType type) {
-    return runningSegments.contains(segment)
-        || queue.getOrDefault(segment, Map.of()).containsKey(type);
+  /** Returns the share of the build's cost that the scans of about the last 90 s have lost. */
+  private double computePayback(Build build) {
+    Demand demand = demandByHash.getIfPresent(computeHash(build.segment(), build.getType()));
+    return demand == null ? 0 : demand.score / getMinScanCount(build.getType());
   }
 
-  private synchronized void queueBuild(Segment segment, List<IndexType> types, float score) {
-    if (isClosed || queue.size() >= MAX_QUEUED_SEGMENT_COUNT) {
-      return;
-    }
-    Map<IndexType, Float> scoreByType = queue.computeIfAbsent(segment, _ -> new HashMap<>());
-    types.forEach(type -> scoreByType.merge(type, score, Math::max));
-    if (workerCount < maxWorkerCount) {
-      executor.execute(this::runBuilds);
-      idleFuture = workerCount++ == 0 ? new CompletableFuture<>() : idleFuture;
-    }
+  private static float getMinScanCount(IndexType type) {
+    return (float)
+        Math.max(
+            MIN_QUERY_COUNT, Objects.requireNonNull(type.getEstimate()).getBreakEvenScanCount());
   }
 
-  private void runBuilds() {
-    while (takeBuild() instanceof Map.Entry<Segment, Map<IndexType, Float>> build) {
-      buildPermits.acquireUninterruptibly();
-      try {
-        BackgroundThreads.reportFailures(() -> buildIndexes(build.getKey(), build.getValue()))
-            .run();
-      } finally {
-        buildPermits.release();
-        finishBuild(build.getKey());
-      }
+  private void runCheapBuild(Build build) {
+    buildPermits.acquireUninterruptibly();
+    try {
+      buildIndexes(build, () -> {});
+    } finally {
+      buildPermits.release();
     }
   }
 
-  private void buildIndexes(Segment segment, Map<IndexType, Float> scoreByType) {
+  /** Takes no permit, because it mostly waits. Scans may have moved on to another type since. */
+  private void runCostlyBuild(Build build) {
+    Demand demand = demandByHash.getIfPresent(computeHash(build.segment(), build.getType()));
+    if (demand != null && clock.millis() - demand.timeMillis <= MAX_REQUEST_AGE_MILLIS) {
+      Runnable checkpoint = pacer.createCheckpoint();
+      buildIndexes(build, checkpoint);
+      checkpoint.run();
+    } else {
+      cancelPenalty(build.segment(), build.getType());
+    }
+  }
+
+  private void buildIndexes(Build build, Runnable checkpoint) {
+    Segment segment = build.segment();
+    Demand requested = demandByHash.getIfPresent(computeHash(segment, build.getType()));
     for (IndexType type :
         IndexBuilder.buildIndexes(
-            segment, scoreByType, refused -> cancelPenalty(segment, refused))) {
+            segment,
+            Maps.toMap(build.types(), _ -> requested == null ? 0 : requested.score),
+            refused -> cancelPenalty(segment, refused),
+            checkpoint)) {
       demandByHash
           .asMap()
           .computeIfPresent(
@@ -221,20 +233,5 @@ public final class IndexPolicy implements AutoCloseable {
                     demand.score,
                     demand.timeMillis,
                     demand.needsScanMemory));
-  }
-
-  /** Returns null, and ends the calling worker, if no build is left. */
-  private synchronized Map.@Nullable Entry<Segment, Map<IndexType, Float>> takeBuild() {
-    Map.Entry<Segment, Map<IndexType, Float>> build = queue.pollFirstEntry();
-    if (build != null) {
-      runningSegments.add(build.getKey());
-    } else if (--workerCount == 0) {
-      idleFuture.complete(null);
-    }
-    return build;
-  }
-
-  private synchronized void finishBuild(Segment segment) {
-    runningSegments.remove(segment);
   }
 }

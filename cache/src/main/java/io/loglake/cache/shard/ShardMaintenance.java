@@ -5,6 +5,7 @@ import io.loglake.cache.block.BlockKey.Structure;
 import io.loglake.cache.segment.BackgroundReadContext;
 import io.loglake.cache.segment.DictionaryLease;
 import io.loglake.cache.segment.IndexBuilder;
+import io.loglake.cache.segment.IndexPolicy;
 import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.ReadContext;
 import io.loglake.cache.segment.Segment;
@@ -312,10 +313,14 @@ public final class ShardMaintenance {
     return true;
   }
 
-  /** No scan has saved anything by these optional indexes yet, so they are the first to go. */
+  /**
+   * Leaves out costly indexes, which only scans can amortize. No scan has saved anything by the
+   * other optional ones yet, so they are the first to go.
+   */
   private void prefetchIndexes(FileSet set) {
     Map<IndexType, Float> scoreByType =
         IndexBuilder.findIndexesInUse(listSegments(findQueriedSets(set)));
+    scoreByType.keySet().removeIf(IndexPolicy::isCostly);
     scoreByType.replaceAll((type, score) -> type.isOptional() ? 0 : score);
     buildIndexes(set, scoreByType);
   }

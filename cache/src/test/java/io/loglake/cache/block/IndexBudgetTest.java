@@ -116,6 +116,19 @@ class IndexBudgetTest {
     assertThat(cache.admitsIndex(new IndexKey(-1, 2L * BLOCK_BYTES), BLOCK_BYTES, 0)).isTrue();
   }
 
+  @Test
+  void admitsIndexesOnlyToMemoryThatStaysFree() {
+    IntStream.range(0, 90).forEach(fieldId -> insertBlock(new ColumnKey(fieldId), 1.5f));
+    cache.planTiers();
+    cache.dropBlocks(group, key -> ((ColumnKey) key).fieldId >= 40);
+
+    cache.planTiers();
+    assertThat(cache.admitsIndex(NEW_KEY, 20L * BLOCK_BYTES, 1e9)).isFalse();
+
+    IntStream.range(0, 12).forEach(_ -> cache.planTiers());
+    assertThat(cache.admitsIndex(NEW_KEY, 20L * BLOCK_BYTES, 1e9)).isTrue();
+  }
+
   private void insertBlock(BlockKey key, float score) {
     Block block = Block.allocate(new long[0], BLOCK_BYTES);
     cache.insertBlock(group, key, block, 1);

@@ -27,6 +27,9 @@ import java.util.stream.Collectors;
  * peers, so a cluster that is slow as a whole has no unhealthy node. Thread-safe.
  */
 public final class WorkerMonitor {
+  private static final double BEHIND_BACKLOG_RATIO = 1.5;
+  private static final double BEHIND_BACKLOG_NANOS = 200e6;
+
   public static final Duration ROUND_INTERVAL = Duration.ofMillis(200);
 
   /** Healthy machines differ in speed by up to half of this factor. */
@@ -52,6 +55,7 @@ public final class WorkerMonitor {
   private volatile double medianNanosPerRow = Double.POSITIVE_INFINITY;
 
   private volatile long maxBacklogNanos;
+  private volatile double medianBacklogNanos = Double.POSITIVE_INFINITY;
   private Set<String> upNodeIds = Set.of();
 
   public WorkerMonitor(RpcClient rpc, LongSupplier clock) {
@@ -172,6 +176,15 @@ public final class WorkerMonitor {
     medianNanosPerRow =
         speeds.length == 0 ? Double.POSITIVE_INFINITY : speeds[(speeds.length - 1) / 2];
 
+    long[] backlogs =
+        peerById.values().stream()
+            .map(Peer::getLoad)
+            .filter(load -> load.nanosPerRow() > 0)
+            .mapToLong(WorkerLoad::backlogNanos)
+            .sorted()
+            .toArray();
+    medianBacklogNanos =
+        backlogs.length == 0 ? Double.POSITIVE_INFINITY : backlogs[backlogs.length / 2];
     maxBacklogNanos =
         peerById.values().stream()
             .filter(peer -> peer.getLoad().nanosPerRow() > 0 && !isFaulty(peer))
@@ -209,6 +222,11 @@ public final class WorkerMonitor {
         && 2 * degradedCount > peerById.values().stream().filter(Peer::hasRoundTrips).count()) {
       peerById.values().forEach(Peer::clearDelays);
     }
+  }
+
+  /** Returns whether a node with {@code backlogNanos} is clearly behind most others. */
+  public boolean isBehind(long backlogNanos) {
+    return backlogNanos > BEHIND_BACKLOG_RATIO * medianBacklogNanos + BEHIND_BACKLOG_NANOS;
   }
 
   /** Returns the longest backlog of a node that is not faulty, which every scan waits for. */

@@ -9,6 +9,7 @@ import io.loglake.cache.block.NativeArray;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.Prefetcher;
 import io.loglake.cache.column.Runs;
+import io.loglake.cache.segment.ReadContext;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.engine.memory.MemoryAccount;
@@ -42,6 +43,7 @@ final class ChainIndexBuilder {
 
   private final List<CodedRows> segments;
   private final PrefixTree tree;
+  private final ReadContext context;
   private final MemoryAccount memory;
   private final long baseMillis;
   private final KeyEvents events;
@@ -73,7 +75,9 @@ final class ChainIndexBuilder {
   private final int[] earlierCounts = new int[PrefixTree.MAX_NODE_COUNT + 1];
   private int earlierCount;
 
-  private ChainIndexBuilder(List<CodedRows> segments, PrefixTree tree, MemoryAccount memory) {
+  private ChainIndexBuilder(
+      List<CodedRows> segments, PrefixTree tree, ReadContext context, MemoryAccount memory) {
+    this.context = context;
     this.segments = segments;
     this.tree = tree;
     this.memory = memory;
@@ -102,7 +106,8 @@ final class ChainIndexBuilder {
         runOrdinals[segments.size()] = first.getKeyOrdinals().getRunOrdinals(reader);
         segments.add(rows);
       }
-      ChainIndexBuilder builder = new ChainIndexBuilder(segments, type.tree(), memory);
+      ChainIndexBuilder builder =
+          new ChainIndexBuilder(segments, type.tree(), first.getContext(), memory);
       return builder.tryListRuns(runOrdinals, first.getKeyOrdinals().getLimit())
           ? builder.createBlock()
           : createEmptyBlock();
@@ -198,7 +203,7 @@ final class ChainIndexBuilder {
       Prefetcher prefetcher = new Prefetcher();
       for (int key = 0; key < keyCount; key++) {
         if (key % PREFETCHED_KEY_COUNT == 0) {
-          memory.getContext().checkCanceled();
+          context.checkCanceled();
           prefetchRuns(key, Math.min(keyCount, key + PREFETCHED_KEY_COUNT), prefetcher);
         }
         readEvents(key);
