@@ -1,9 +1,11 @@
 package io.loglake.catalog;
 
+import com.google.common.collect.Iterables;
 import io.loglake.catalog.Catalog.ColumnDefinition;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.PrimaryKey;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.type.TypeKind;
 import java.util.HashMap;
@@ -26,6 +28,11 @@ public final class PrimaryKeys {
       throw createUnsupportedError("a comma in the name of a primary key column");
     }
     return String.join(",", columnNames);
+  }
+
+  /** Returns the name of the primary key of {@code table}. The default follows a RENAME. */
+  public static String getConstraintName(TableDefinition table, RelationName name) {
+    return table.options().getOrDefault(TableOptions.PRIMARY_KEY_NAME, name.name() + "_pkey");
   }
 
   /** Validates the key, and returns {@code options} with the default {@code bucket_by}. */
@@ -69,7 +76,7 @@ public final class PrimaryKeys {
   }
 
   private static void checkNoKeyOption(Map<String, String> options) {
-    for (String key : KEY_OPTIONS) {
+    for (String key : Iterables.concat(KEY_OPTIONS, List.of(TableOptions.PRIMARY_KEY_NAME))) {
       if (options.containsKey(key)) {
         throw new LogLakeException(
             ErrorCode.INVALID_PARAMETER_VALUE,

@@ -41,6 +41,7 @@ public final class TableDefinitions {
           TableOptions.PARTITION_BY,
           TableOptions.BUCKET_BY,
           TableOptions.PRIMARY_KEY,
+          TableOptions.PRIMARY_KEY_NAME,
           TableOptions.MERGE_ENGINE,
           TableOptions.SEQUENCE_COLUMN,
           TableOptions.SOURCE,

@@ -40,6 +40,7 @@ public record TableOptions(
   public static final String PARTITION_BY = "partition_by";
   public static final String BUCKET_BY = "bucket_by";
   public static final String PRIMARY_KEY = PrimaryKey.COLUMNS_OPTION;
+  public static final String PRIMARY_KEY_NAME = "primary_key_name";
   public static final String MERGE_ENGINE = PrimaryKey.MERGE_ENGINE_OPTION;
   public static final String SEQUENCE_COLUMN = PrimaryKey.SEQUENCE_COLUMN_OPTION;
   public static final String SOURCE = "source";
@@ -61,6 +62,7 @@ public record TableOptions(
           PARTITION_BY,
           BUCKET_BY,
           PRIMARY_KEY,
+          PRIMARY_KEY_NAME,
           MERGE_ENGINE,
           SEQUENCE_COLUMN,
           SOURCE,

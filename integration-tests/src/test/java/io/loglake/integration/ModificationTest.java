@@ -163,7 +163,8 @@ class ModificationTest {
     assertFails("INSERT INTO typed (id, id) VALUES (1, 2)", "42701");
     assertFails("INSERT INTO typed (id, big) VALUES (1)", "42601");
     assertFails("INSERT INTO typed (id, _source_offset) VALUES (1, 2)", "0A000");
-    assertFails("INSERT INTO typed VALUES (1) ON CONFLICT DO NOTHING", "0A000");
+    assertFails(
+        "INSERT INTO typed VALUES (1) ON CONFLICT ON CONSTRAINT typed_pkey DO NOTHING", "42704");
 
     assertFails("INSERT INTO typed (id, name) VALUES (1, repeat('x', 2000000))", "54000");
 

@@ -14,9 +14,11 @@ import io.loglake.core.table.TableWrite;
 import io.loglake.core.vector.Batch;
 import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;
+import io.loglake.sql.binder.ConflictBinder;
 import io.loglake.sql.binder.InsertBinder;
 import io.loglake.sql.binder.RelationId;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.ConflictClause;
 import io.loglake.sql.parser.RowChange;
 import io.loglake.sql.parser.TableReference;
 import io.loglake.sql.plan.PlanBuilder;
@@ -142,7 +144,25 @@ final class ModificationPlanner {
   }
 
   private Function<PlanRunner, Outcome> planInsert(Command.Insert insert) {
-    TableDefinition table = getTable(insert.table(), Command.WritePrivilege.INSERT);
+    if (!(insert.onConflict() instanceof ConflictClause clause)) {
+      return planInsertion(insert, getTable(insert.table(), Command.WritePrivilege.INSERT));
+    }
+    TableDefinition table = getTable(insert.table(), "INSERT", clause.change().listOperations());
+    Function<PlanRunner, Outcome> insertion = planInsertion(insert, table);
+    if (!new ConflictBinder(binder, table, clause).checkTarget()) {
+      return insertion;
+    }
+    var conflicts = new RowChangePlanner(transaction, environment, binder, clause.change());
+    if (!environment.runsSubplans()) {
+      // The statement is only being described.
+      return conflicts.planConflicts(clause, TableWrite.createTruncation(table));
+    }
+    return runner ->
+        conflicts.planConflicts(clause, insertion.apply(runner).writes().getFirst()).apply(runner);
+  }
+
+  private Function<PlanRunner, Outcome> planInsertion(
+      Command.Insert insert, TableDefinition table) {
     List<Column> targets = listTargets(table, insert.columnNames(), "INSERT");
     List<Column> boundTargets = ColumnValues.listBoundTargets(table, targets);
     BoundQuery query =

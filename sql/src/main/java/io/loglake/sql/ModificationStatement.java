@@ -153,11 +153,12 @@ final class ModificationStatement implements SqlSession.Statement {
     transaction.recordWriteSnapshot(environment.getLatestSnapshot().getSnapshotId());
     environment.enableSubplans();
     Binder binder = new Binder(environment, new ArrayList<>(parameterTypes), parameterValues);
+    var command = (Command.Modification) StatementParser.parseStatement(sql);
     ModificationPlanner.Outcome outcome =
         new ModificationPlanner(transaction, environment, binder)
-            .planCommand((Command.Modification) StatementParser.parseStatement(sql), copySource)
+            .planCommand(command, copySource)
             .apply(runner);
-    new PrimaryKeyCheck(transaction, environment).checkWrites(runner, outcome.writes());
+    new PrimaryKeyCheck(transaction, environment).checkWrites(runner, command, outcome.writes());
     return outcome;
   }
 }

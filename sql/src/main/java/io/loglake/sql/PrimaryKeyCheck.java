@@ -14,6 +14,7 @@ import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;
 import io.loglake.sql.binder.RelationId;
 import io.loglake.sql.parser.Command;
+import io.loglake.sql.parser.ConflictClause;
 import io.loglake.sql.parser.RowChange;
 import io.loglake.sql.parser.StatementParser;
 import io.loglake.sql.parser.TableReference;
@@ -50,15 +51,27 @@ record PrimaryKeyCheck(Transaction transaction, StatementEnvironment environment
   }
 
   /** {@code writes} are those of the running statement, which the transaction does not have yet. */
-  void checkWrites(PlanRunner runner, List<TableWrite> writes) {
+  void checkWrites(PlanRunner runner, Command.Modification command, List<TableWrite> writes) {
     writes.stream()
         .filter(write -> write.table().options().containsKey(TableOptions.PRIMARY_KEY))
         .collect(Collectors.groupingBy(write -> write.table().tableId()))
         .values()
-        .forEach(tableWrites -> checkTable(runner, tableWrites));
+        .forEach(tableWrites -> checkTable(runner, command, tableWrites));
   }
 
-  private void checkTable(PlanRunner runner, List<TableWrite> writes) {
+  private static boolean canRepeatKey(Command.Modification command, List<String> keyNames) {
+    return switch (command) {
+      case Command.Insert insert when insert.onConflict() instanceof ConflictClause clause ->
+          clause.change().updatesAny(keyNames);
+      case Command.ChangeRows(RowChange change) ->
+          change.updatesAny(keyNames)
+              || change.listOperations().contains(Command.WritePrivilege.INSERT);
+      default -> true;
+    };
+  }
+
+  private void checkTable(
+      PlanRunner runner, Command.Modification command, List<TableWrite> writes) {
     TableDefinition table = writes.getLast().table();
     TableWrite added = PendingChanges.mergeTableWrites(table, writes);
     if (added.countInsertedRows() == 0) {
@@ -69,15 +82,17 @@ record PrimaryKeyCheck(Transaction transaction, StatementEnvironment environment
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "adding rows to a table with a primary key under snapshot_id is not supported");
     }
+    transaction.recordKeyCheck(table.tableId(), environment.getSnapshot().getSnapshotId());
+    if (canRepeatKey(command, PrimaryKey.listColumnNames(table.options()))) {
+      checkUniqueKeys(runner, added);
+    }
+  }
+
+  private void checkUniqueKeys(PlanRunner runner, TableWrite added) {
+    TableDefinition table = added.table();
     TableWrite all =
         PendingChanges.mergeTableWrites(
             table, List.of(transaction.getChanges().mergeWrites(table), added));
-    TableWrite inserted =
-        PendingChanges.mergeTableWrites(
-            table,
-            List.of(
-                TableWrite.createTruncation(table),
-                TableWrite.createInsertion(table, added.insertedRows(), added.insertedFiles())));
     String columnList =
         PrimaryKey.listColumnNames(table.options()).stream()
             .map(StatementParser::quoteIdentifier)
@@ -94,7 +109,7 @@ record PrimaryKeyCheck(Transaction transaction, StatementEnvironment environment
                 List.of(isLookup ? listValues(added, bucketKey) : List.of()))
             .bindOverWrites(
                 FIND_DUPLICATE.formatted(columnList, filter),
-                Map.of("all_rows", all, "new_rows", inserted));
+                Map.of("all_rows", all, "new_rows", added.selectInsertedRows()));
     ModificationPlanner.runQuery(
         runner,
         query,
@@ -104,7 +119,6 @@ record PrimaryKeyCheck(Transaction transaction, StatementEnvironment environment
               "duplicate key value violates the primary key: table=%s, columns=(%s), values=(%s)"
                   .formatted(table.name(), columnList, describeKey(table, batch)));
         });
-    transaction.recordKeyCheck(table.tableId(), environment.getSnapshot().getSnapshotId());
   }
 
   private static List<@Nullable Object> listValues(TableWrite write, Column column) {

@@ -15,18 +15,21 @@ import io.loglake.core.vector.Vectors;
 import io.loglake.sql.ModificationPlanner.Outcome;
 import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;
+import io.loglake.sql.binder.ConflictBinder;
 import io.loglake.sql.binder.RowChangeBinder;
+import io.loglake.sql.parser.ConflictClause;
 import io.loglake.sql.parser.RowChange;
 import io.loglake.sql.parser.TableReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Plans UPDATE, DELETE and MERGE. See journal/design/update-and-merge.md. */
+/** Plans UPDATE, DELETE, MERGE and ON CONFLICT. See journal/design/update-and-merge.md. */
 record RowChangePlanner(
     Transaction transaction, StatementEnvironment environment, Binder binder, RowChange change) {
   /** {@link RowIds#listColumns} for {@link TableSchema#REJECTED_RECORDS}, and the table's name. */
@@ -46,6 +49,23 @@ record RowChangePlanner(
 
   /** The user has the privileges of the statement's actions on {@code table}. */
   Function<PlanRunner, Outcome> planTableChange(TableDefinition table) {
+    return planChanges(
+        table,
+        (columns, idNames) -> new RowChangeBinder(binder, change, columns).bindChanges(idNames));
+  }
+
+  /** Plans {@code clause} for the rows that {@code insertion} would add without it. */
+  Function<PlanRunner, Outcome> planConflicts(ConflictClause clause, TableWrite insertion) {
+    var conflicts = new ConflictBinder(binder, insertion.table(), clause);
+    return planChanges(
+        insertion.table(),
+        (columns, idNames) ->
+            conflicts.bindChanges(insertion.selectInsertedRows(), columns, idNames));
+  }
+
+  /** {@code queryBinder} takes the columns of the new values, and the names of the id columns. */
+  private Function<PlanRunner, Outcome> planChanges(
+      TableDefinition table, BiFunction<List<Column>, List<String>, BoundQuery> queryBinder) {
     if (change.kind() != RowChange.Kind.DELETE && environment.isSnapshotPinned()) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
@@ -67,8 +87,9 @@ record RowChangePlanner(
     List<Column> columns =
         change.storesRows() ? ModificationPlanner.listDeclaredColumns(table) : List.of();
     BoundQuery query =
-        new RowChangeBinder(binder, change, ColumnValues.listBoundTargets(table, columns))
-            .bindChanges(RowIds.listColumns(schema).stream().map(Column::name).toList());
+        queryBinder.apply(
+            ColumnValues.listBoundTargets(table, columns),
+            RowIds.listColumns(schema).stream().map(Column::name).toList());
     return runner -> {
       if (change.storesRows()) {
         transaction.recordInsertion(environment.getLatestSnapshot().getSnapshotId());
@@ -121,7 +142,8 @@ record RowChangePlanner(
   }
 
   private Outcome createOutcome(long rowCount, List<TableWrite> writes) {
-    return new Outcome(change.kind() + " " + rowCount, writes, change.listOperations());
+    String tagPrefix = change.kind() == RowChange.Kind.INSERT ? "INSERT 0 " : change.kind() + " ";
+    return new Outcome(tagPrefix + rowCount, writes, change.listOperations());
   }
 
   /** A system table and a pinned snapshot still have the rows that the transaction has removed. */

@@ -93,6 +93,13 @@ final class StatementChanges implements AutoCloseable {
     BitSet removedRows = new BitSet();
     BitSet storedRows = new BitSet();
     for (int row = 0; row < rows.rowCount(); row++) {
+      if (actionIndexes[row] == RowChangeBinder.REPEATED_ACTION_INDEX) {
+        throw new SqlException(
+            ErrorCode.CARDINALITY_VIOLATION,
+            "ON CONFLICT DO UPDATE command cannot affect row a second time",
+            0,
+            "Ensure that no two inserted rows have the same primary key.");
+      }
       if (actionIndexes[row] >= 0) {
         WritePrivilege operation = change.actions().get((int) actionIndexes[row]).operation();
         removedRows.set(row, operation != WritePrivilege.INSERT);

@@ -439,6 +439,10 @@ final class StatementEnvironment implements BindEnvironment, AutoCloseable {
     runsSubplans = true;
   }
 
+  boolean runsSubplans() {
+    return runsSubplans;
+  }
+
   /** Returns whether {@code snapshot_id} was set when the statement began. */
   boolean isSnapshotPinned() {
     return pinnedSnapshotId.isPresent();

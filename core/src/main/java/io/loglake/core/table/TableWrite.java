@@ -41,6 +41,12 @@ public record TableWrite(
         table, false, List.of(), List.of(), rowIds, Set.of(selectionSnapshotId), baseSnapshotId);
   }
 
+  /** Returns a write after which the table has only the rows that this one inserts. */
+  public TableWrite selectInsertedRows() {
+    return new TableWrite(
+        table, true, insertedRows, insertedFiles, List.of(), Set.of(), Long.MAX_VALUE);
+  }
+
   public long countInsertedRows() {
     return insertedRows.stream().mapToLong(Batch::rowCount).sum()
         + insertedFiles.stream().mapToLong(DataFile::rowCount).sum();

@@ -51,7 +51,7 @@ public record PostgresComparison(Connection logLake, Connection postgres) implem
   }
 
   /** Creates a user without privileges on both shared servers, and opens its sessions. */
-  PostgresComparison createUser(String name) throws SQLException {
+  public PostgresComparison createUser(String name) throws SQLException {
     assertSameResults("CREATE USER %s PASSWORD 'secret'".formatted(name));
     return new PostgresComparison(
         SqlConnections.connect(

@@ -19,11 +19,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Compares UPDATE, DELETE and MERGE with PostgreSQL, alone and beside other sessions. */
+/**
+ * Compares UPDATE, DELETE, MERGE and ON CONFLICT with PostgreSQL, alone and beside other sessions.
+ */
 final class RowChangeComparisonTest {
   private static final String LOCK_TIMEOUT = "ERROR 55P03";
   private static final String CONFLICT = "ERROR 40001";
@@ -32,12 +36,19 @@ final class RowChangeComparisonTest {
           "",
           " WITH (source = 'none', bucket_by = 'id', time_column = 'seen', partition_by = 'label')",
           " WITH (source = 'none', bucket_by = 'label')");
+  private static final List<String> KEYED_TABLE_OPTIONS =
+      List.of(
+          "",
+          " WITH (source = 'none', time_column = 'seen', partition_by = 'label', sequence_column = 'k')",
+          " WITH (source = 'none', merge_engine = 'first_row')");
 
   private final List<String> history = new ArrayList<>();
   private final Multiset<String> outcomes = HashMultiset.create();
 
-  static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("loglake.seedCount", 1));
+  static Stream<Arguments> listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("loglake.seedCount", 1))
+        .boxed()
+        .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
   }
 
   @Test
@@ -136,10 +147,11 @@ final class RowChangeComparisonTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void matchesASequentialHistory(long seed) throws SQLException {
+  void matchesASequentialHistory(long seed, boolean hasKeys) throws SQLException {
     Random random = new Random(seed);
     try (PostgresComparison session = PostgresComparison.open()) {
-      RowChangeGenerator generator = createTables(session, "sequential_" + seed, random);
+      RowChangeGenerator generator =
+          createTables(session, "sequential_" + seed + hasKeys, random, hasKeys);
       for (int round = 0; round < 60; round++) {
         if (random.nextBoolean()) {
           compareStatement(session, generator.generateStatement());
@@ -168,11 +180,12 @@ final class RowChangeComparisonTest {
    */
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void conflictsWherePostgresWaits(long seed) throws SQLException {
+  void conflictsWherePostgresWaits(long seed, boolean hasKeys) throws SQLException {
     Random random = new Random(seed);
     try (PostgresComparison first = PostgresComparison.open();
         PostgresComparison second = PostgresComparison.open()) {
-      RowChangeGenerator generator = createTables(first, "concurrent_" + seed, random);
+      RowChangeGenerator generator =
+          createTables(first, "concurrent_" + seed + hasKeys, random, hasKeys);
       List.of(first, second)
           .forEach(session -> executeSql(session.postgres(), "SET lock_timeout = 50"));
       for (int round = 0; round < 40; round++) {
@@ -191,13 +204,16 @@ final class RowChangeComparisonTest {
     for (int count = 2 + generator.random().nextInt(4); count > 0; count--) {
       boolean isFirst = generator.random().nextBoolean();
       PostgresComparison session = isFirst ? first : second;
-      String sql = generator.generateStatement();
+      String sql = generateLockingStatement(generator);
       compareStatement(session, "SAVEPOINT step");
       history.add((isFirst ? "first: " : "second: ") + sql);
       String expected = executeSql(session.postgres(), sql);
       String actual = executeSql(session.logLake(), sql);
       if (!expected.equals(LOCK_TIMEOUT)) {
         assertThat(actual).as(this::formatHistory).isEqualTo(expected);
+      } else if (sql.endsWith("DO NOTHING") && sql.startsWith("INSERT")) {
+        // PostgreSQL also waits for a row that it skips.
+        compareStatement(session, "ROLLBACK TO step");
       } else if (!actual.startsWith("ERROR")) {
         executeSql(session.postgres(), "ROLLBACK");
         compareStatement(isFirst ? second : first, "COMMIT");
@@ -216,6 +232,14 @@ final class RowChangeComparisonTest {
     compareTables(second, generator);
     compareStatement(second, "COMMIT");
     outcomes.add("concurrent commit");
+  }
+
+  /** PostgreSQL locks the rows that the condition of DO UPDATE leaves unchanged. */
+  private static String generateLockingStatement(RowChangeGenerator generator) {
+    return Stream.generate(generator::generateStatement)
+        .filter(sql -> !sql.matches(".* DO UPDATE .* WHERE .*"))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
@@ -326,13 +350,20 @@ final class RowChangeComparisonTest {
   }
 
   private RowChangeGenerator createTables(
-      PostgresComparison session, String prefix, Random random) {
+      PostgresComparison session, String prefix, Random random, boolean hasKeys) {
     var generator =
-        new RowChangeGenerator(random, List.of(prefix + "_a", prefix + "_b", prefix + "_c"));
+        new RowChangeGenerator(
+            random, List.of(prefix + "_a", prefix + "_b", prefix + "_c"), hasKeys);
     for (int index = 0; index < TABLE_OPTIONS.size(); index++) {
       String name = generator.tableNames().get(index);
-      String definition = "CREATE TABLE %s %s".formatted(name, RowChangeGenerator.COLUMNS);
-      assertThat(executeSql(session.logLake(), definition + TABLE_OPTIONS.get(index)))
+      String definition =
+          "CREATE TABLE %s %s"
+              .formatted(
+                  name,
+                  RowChangeGenerator.COLUMNS.replace(
+                      "NOT NULL", hasKeys ? "PRIMARY KEY" : "NOT NULL"));
+      String options = (hasKeys ? KEYED_TABLE_OPTIONS : TABLE_OPTIONS).get(index);
+      assertThat(executeSql(session.logLake(), definition + options))
           .isEqualTo(executeSql(session.postgres(), definition));
       compareStatement(session, generator.generateInsert(name));
       compareStatement(session, generator.generateInsert(name));
@@ -363,7 +394,7 @@ final class RowChangeComparisonTest {
   }
 
   /** Returns the sorted rows of a query, the update count, or the SQLSTATE. */
-  private static String executeSql(Connection connection, String sql) {
+  static String executeSql(Connection connection, String sql) {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       return statement.execute(sql)

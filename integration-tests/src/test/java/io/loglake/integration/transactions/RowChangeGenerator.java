@@ -10,14 +10,20 @@ import java.util.stream.IntStream;
 /**
  * Generates INSERT, UPDATE, DELETE and MERGE statements whose results PostgreSQL defines. In all of
  * them, {@code t} is the target and {@code s} the source.
+ *
+ * @param hasKeys whether {@code id} is the primary key. PostgreSQL checks it after each row, so no
+ *     statement then frees a key and takes it again.
  */
-record RowChangeGenerator(Random random, List<String> tableNames) {
+record RowChangeGenerator(Random random, List<String> tableNames, boolean hasKeys) {
   static final String COLUMNS =
       "(id BIGINT NOT NULL, k INTEGER, label TEXT, amount DECIMAL(12, 2), seen TIMESTAMP(3))";
   private static final List<String> COLUMN_NAMES = List.of("id", "k", "label", "amount", "seen");
   private static final int KEY_COUNT = 40;
 
   String generateStatement() {
+    if (hasKeys && random.nextInt(3) == 0) {
+      return generateKeyStatement();
+    }
     return switch (random.nextInt(12)) {
       case 0, 1 -> generateInsert(draw(tableNames));
       case 2, 3, 4 ->
@@ -47,7 +53,30 @@ record RowChangeGenerator(Random random, List<String> tableNames) {
   }
 
   String generateInsert(String tableName) {
-    return "INSERT INTO %s %s".formatted(tableName, drawValues(8));
+    return "INSERT INTO %s %s%s"
+        .formatted(tableName, drawValues(8), hasKeys ? " ON CONFLICT DO NOTHING" : "");
+  }
+
+  private String generateKeyStatement() {
+    String target = draw(tableNames);
+    return switch (random.nextInt(6)) {
+      case 0 -> "INSERT INTO %s %s".formatted(target, drawValues(1 + random.nextInt(2)));
+      case 1 ->
+          "UPDATE %s SET id = %d WHERE id = %d"
+              .formatted(target, random.nextInt(KEY_COUNT), random.nextInt(KEY_COUNT));
+      case 2 ->
+          "INSERT INTO %s (id, k, label) SELECT id / 2, k, label FROM %s s WHERE %s ORDER BY s.id DESC ON CONFLICT (id) DO NOTHING"
+              .formatted(target, draw(tableNames), drawFilter("s"));
+      default ->
+          "INSERT INTO %s AS t %s ON CONFLICT (id) DO UPDATE SET %s%s"
+              .formatted(
+                  target,
+                  drawValues(1 + random.nextInt(5)),
+                  drawAssignments(List.of("t", "excluded")),
+                  random.nextBoolean()
+                      ? ""
+                      : " WHERE " + drawFilter(draw(List.of("t", "excluded"))));
+    };
   }
 
   private String generateMerge() {
@@ -58,7 +87,7 @@ record RowChangeGenerator(Random random, List<String> tableNames) {
     List<Boolean> lastKinds = draw(List.of(List.of(true), List.of(false), List.of(true, false)));
     lastKinds.forEach(isMatched -> clauses.add(drawWhenClause(isMatched, random.nextInt(3) == 0)));
     String source =
-        switch (random.nextInt(4)) {
+        switch (hasKeys ? 2 : random.nextInt(4)) {
           case 0 -> draw(tableNames) + " s";
           case 1 ->
               "(SELECT id::bigint, k::integer, label::text, amount::numeric, seen::timestamp FROM (%s) v (id, k, label, amount, seen)) s"
@@ -97,7 +126,7 @@ record RowChangeGenerator(Random random, List<String> tableNames) {
   }
 
   private String drawJoinCondition() {
-    return draw(List.of("t.id = s.id", "s.id = t.id + 1", "t.k = s.id"))
+    return (hasKeys ? "t.id = s.id" : draw(List.of("t.id = s.id", "s.id = t.id + 1", "t.k = s.id")))
         + (random.nextInt(3) == 0 ? " AND " + drawFilter(draw(List.of("t", "s"))) : "");
   }
 
@@ -142,7 +171,10 @@ record RowChangeGenerator(Random random, List<String> tableNames) {
   private String drawValue(String column, String alias) {
     List<String> values =
         switch (column) {
-          case "id" -> List.of("@.id", "(@.id * 7 + 3) % 40", "coalesce(@.k, 0)");
+          case "id" ->
+              hasKeys
+                  ? List.of("@.id")
+                  : List.of("@.id", "(@.id * 7 + 3) % 40", "coalesce(@.k, 0)");
           case "k" ->
               List.of(
                   "@.id",

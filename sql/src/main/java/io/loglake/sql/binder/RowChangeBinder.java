@@ -33,6 +33,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds an UPDATE, DELETE or MERGE to a query with one row for each change. A row has the id
@@ -40,6 +41,9 @@ import org.apache.calcite.sql.SqlNode;
  * -1 for none. A target row repeats if it matches several source rows, except in a DELETE.
  */
 public final class RowChangeBinder {
+  /** The action index of a row that ON CONFLICT DO UPDATE would change again. */
+  public static final long REPEATED_ACTION_INDEX = -2;
+
   private static final int MIN_NARROWING_FACTOR = 4;
   private static final Literal NO_ACTION = new Literal(-1L, DataType.INTEGER);
 
@@ -50,6 +54,15 @@ public final class RowChangeBinder {
   private final Scope scope;
   private final BoundTable target;
   private final Map<String, Field> targetFieldsByName;
+
+  /**
+   * The rows that are matched with the target.
+   *
+   * @param unmatchedFields the fields of {@code table} as the actions for unmatched rows see them
+   * @param precedesDuplicate whether a later source row has the same primary key, for ON CONFLICT
+   */
+  record Source(
+      BoundTable table, List<Field> unmatchedFields, @Nullable Expression precedesDuplicate) {}
 
   /**
    * The matched or the unmatched rows that reach an action.
@@ -68,6 +81,10 @@ public final class RowChangeBinder {
    * empty unless {@link RowChange#storesRows}.
    */
   public RowChangeBinder(Binder binder, RowChange change, List<Column> columns) {
+    this(binder, change, columns, bindTarget(binder, change));
+  }
+
+  RowChangeBinder(Binder binder, RowChange change, List<Column> columns, BoundTable target) {
     this.binder = binder;
     allocator = binder.getAllocator();
     this.change = change;
@@ -76,7 +93,7 @@ public final class RowChangeBinder {
         change.with() == null
             ? Scope.ROOT
             : new QueryBinder(binder).bindCommonTables(change.with(), Scope.ROOT);
-    target = bindTarget(binder, change);
+    this.target = target;
     targetFieldsByName =
         target.fields().stream().collect(Collectors.toMap(Field::name, Function.identity()));
   }
@@ -84,7 +101,7 @@ public final class RowChangeBinder {
   /**
    * As in PostgreSQL, DO NOTHING needs SELECT on some column, because no write privilege applies.
    */
-  private static BoundTable bindTarget(Binder binder, RowChange change) {
+  static BoundTable bindTarget(Binder binder, RowChange change) {
     BoundTable table =
         change.kind() == RowChange.Kind.DELETE
                 || change.actions().stream().anyMatch(action -> action.operation() == null)
@@ -100,13 +117,18 @@ public final class RowChangeBinder {
 
   /** {@code idColumnNames} are columns of the target, which DELETE needs the right to read. */
   public BoundQuery bindChanges(List<String> idColumnNames) {
+    BoundTable source = bindSource();
+    return bindChanges(idColumnNames, new Source(source, source.fields(), null));
+  }
+
+  BoundQuery bindChanges(List<String> idColumnNames, Source source) {
     boolean deletes = change.listOperations().contains(WritePrivilege.DELETE);
     List<Expression> ids =
         idColumnNames.stream()
             .map(this::getTargetField)
             .map(field -> deletes ? field.useValue() : field.value())
             .toList();
-    List<Branch> branches = bindBranches(bindSource());
+    List<Branch> branches = bindBranches(source.table, source.unmatchedFields);
     List<Relation> inputs = new ArrayList<>();
     List<List<Expression>> projections = new ArrayList<>();
     for (Branch branch : branches) {
@@ -114,7 +136,7 @@ public final class RowChangeBinder {
       ids.forEach(id -> projection.add(branch.isMatched ? id : new Literal(null, id.type())));
       columns.forEach(
           column -> projection.add(selectValue(branch, column, findValueType(column, branches))));
-      projection.add(branch.actionIndex);
+      projection.add(markRepetition(branch.actionIndex, source.precedesDuplicate));
       inputs.add(branch.deferred.attachOperators(branch.rows, projection));
       projections.add(projection);
     }
@@ -126,6 +148,20 @@ public final class RowChangeBinder {
                 Binder.checkSize(new Relation.Union(outputs, inputs, projections))),
         Collections.nCopies(outputs.size(), ""),
         outputs);
+  }
+
+  private static Expression markRepetition(
+      Expression actionIndex, @Nullable Expression precedesDuplicate) {
+    return precedesDuplicate == null
+        ? actionIndex
+        : createCase(
+            List.of(
+                Predicates.createAnd(
+                    List.of(
+                        precedesDuplicate,
+                        ScalarExpressions.createCall("<>", actionIndex, NO_ACTION))),
+                new Literal(REPEATED_ACTION_INDEX, DataType.INTEGER)),
+            actionIndex);
   }
 
   private Field getTargetField(String name) {
@@ -151,7 +187,7 @@ public final class RowChangeBinder {
   }
 
   /** An inner join and an anti join read less of the target than one outer join would. */
-  private List<Branch> bindBranches(BoundTable source) {
+  private List<Branch> bindBranches(BoundTable source, List<Field> unmatchedFields) {
     List<Branch> branches = new ArrayList<>();
     if (change.kind() == RowChange.Kind.DELETE && change.source() != null) {
       branches.add(
@@ -170,7 +206,7 @@ public final class RowChangeBinder {
           bindActions(
               false,
               filterByMatches(JoinType.ANTI, source, narrowTarget(source)),
-              source.fields()));
+              unmatchedFields));
     }
     return branches;
   }

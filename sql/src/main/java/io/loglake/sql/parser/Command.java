@@ -150,7 +150,11 @@ public sealed interface Command {
   sealed interface Modification extends Command {}
 
   /** INSERT. Without {@code columnNames}, the query fills the first columns. */
-  record Insert(TableReference table, List<String> columnNames, Query query)
+  record Insert(
+      TableReference table,
+      List<String> columnNames,
+      Query query,
+      @Nullable ConflictClause onConflict)
       implements Modification {}
 
   /** COPY FROM STDIN. An empty {@code columnNames} stands for all columns. */

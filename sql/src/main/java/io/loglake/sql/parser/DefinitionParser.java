@@ -57,6 +57,9 @@ final class DefinitionParser {
   private final LexemeCursor cursor;
   private final NameResolver resolver;
 
+  /** The name that the statement gives its primary key. */
+  private @Nullable String keyName;
+
   DefinitionParser(LexemeCursor cursor, NameResolver resolver) {
     this.resolver = resolver;
     this.cursor = cursor;
@@ -243,6 +246,9 @@ final class DefinitionParser {
             "multiple primary keys for table \"%s\" are not allowed".formatted(table.name()));
       }
     }
+    if (keyName != null) {
+      options.put(TableOptions.PRIMARY_KEY_NAME, keyName);
+    }
     return new Command.CreateTable(
         resolver.resolveNewName(table),
         columns,
@@ -250,10 +256,9 @@ final class DefinitionParser {
         ifNotExists);
   }
 
-  /** The name of the constraint is not stored. */
   private boolean acceptPrimaryKey() {
     if (cursor.peekLexeme(2).matches("primary") && cursor.acceptSyntax("constraint")) {
-      cursor.expectIdentifier();
+      keyName = cursor.expectIdentifier();
     }
     return cursor.acceptSyntax("primary", "key");
   }

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.parser.SqlParserPos;
 
 /** Parses INSERT, CREATE TABLE AS and TRUNCATE, from after their first keywords. */
 final class ModificationParser {
@@ -16,13 +18,30 @@ final class ModificationParser {
 
   Command parseInsert() {
     cursor.expectSyntax("into");
-    TableReference table = cursor.expectTableReference();
+    var position = new SqlParserPos(1, cursor.peekLexeme(0).start() + 1);
+    var target = new SqlIdentifier(cursor.expectIdentifiers("."), position);
+    TableReference table = TableReference.fromIdentifiers(target.names);
+    String alias = cursor.acceptSyntax("as") ? cursor.expectIdentifier() : null;
     List<String> columnNames = parseColumnNames();
     rejectUnsupportedClauses(cursor);
     if (cursor.peekLexeme(0).matches("default")) {
       throw cursor.createUnsupportedError("DEFAULT VALUES");
     }
-    return new Command.Insert(table, columnNames, StatementParser.parseQuery(cursor));
+    Command.Query query = StatementParser.parseQuery(cursor.readUntil(this::isAtConflictClause));
+    return new Command.Insert(
+        table,
+        columnNames,
+        query,
+        cursor.acceptSyntax("on", "conflict")
+            ? new RowChangeParser(cursor).parseConflictClause(target, alias)
+            : null);
+  }
+
+  private boolean isAtConflictClause() {
+    return cursor.peekLexeme(0).matches("on")
+        && cursor.peekLexeme(1).matches("conflict")
+        && (cursor.peekLexeme(2).matchesAny(Set.of("(", "do"))
+            || cursor.peekLexeme(3).matches("constraint"));
   }
 
   /** Starts after the table's name. */
@@ -111,13 +130,9 @@ final class ModificationParser {
   static void rejectUnsupportedClauses(LexemeCursor cursor) {
     for (int distance = 0; cursor.peekLexeme(distance).kind() != Kind.END; distance++) {
       Lexeme lexeme = cursor.peekLexeme(distance);
-      Lexeme next = cursor.peekLexeme(distance + 1);
       if (lexeme.matches("returning")
           && !cursor.peekLexeme(distance - 1).matchesAny(Set.of("as", "."))) {
         throw cursor.createUnsupportedError("RETURNING");
-      }
-      if (lexeme.matches("on") && next.matches("conflict")) {
-        throw cursor.createUnsupportedError("ON CONFLICT");
       }
     }
   }

@@ -28,7 +28,9 @@ public record RowChange(
   public enum Kind {
     UPDATE,
     DELETE,
-    MERGE
+    MERGE,
+    /** With a {@link ConflictClause}. */
+    INSERT
   }
 
   /** A WHEN clause. {@code operation} is null for DO NOTHING. */
@@ -58,6 +60,15 @@ public record RowChange(
       }
     }
     return operations;
+  }
+
+  /** Returns whether an action may set one of {@code columnNames} in an existing row. */
+  public boolean updatesAny(List<String> columnNames) {
+    return actions.stream()
+        .filter(Action::isMatched)
+        .flatMap(action -> action.assignments().stream())
+        .flatMap(assignment -> assignment.columnNames().stream())
+        .anyMatch(columnNames::contains);
   }
 
   /** Returns whether an action yields a new row, or a new version of a row. */

@@ -22,12 +22,13 @@ import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses UPDATE, DELETE and MERGE. It finds the ends of their expressions and FROM lists, and hands
- * each to the grammar of queries as a clause of a SELECT.
+ * Parses UPDATE, DELETE, MERGE and ON CONFLICT. It finds the ends of their expressions and FROM
+ * lists, and hands each to the grammar of queries as a clause of a SELECT.
  */
 final class RowChangeParser {
   private static final Set<String> STATEMENT_NAMES = Set.of("update", "delete", "merge");
-  private static final Set<String> EXPRESSION_ENDS = Set.of(",", "from", "where", "when", "then");
+  private static final Set<String> EXPRESSION_ENDS =
+      Set.of(",", "from", "where", "when", "then", "do");
   private static final Set<String> QUERY_CLAUSES =
       Set.of(
           "group",
@@ -136,6 +137,41 @@ final class RowChangeParser {
       actions.add(parseWhenClause(actions));
     } while (!cursor.isAtEnd());
     return new RowChange(RowChange.Kind.MERGE, with, target, alias, source, condition, actions);
+  }
+
+  /** Starts after ON CONFLICT. */
+  ConflictClause parseConflictClause(SqlIdentifier target, @Nullable String alias) {
+    List<String> columnNames = List.of();
+    String constraintName = null;
+    if (cursor.acceptSyntax("(")) {
+      columnNames = parseColumnList();
+      // A primary key satisfies every index predicate.
+      parseWhere();
+    } else if (cursor.acceptSyntax("on", "constraint")) {
+      constraintName = cursor.expectIdentifier();
+    }
+    int position = cursor.peekLexeme(0).start() + 1;
+    cursor.expectSyntax("do");
+    List<Action> actions = new ArrayList<>();
+    if (!cursor.acceptSyntax("nothing")) {
+      cursor.expectSyntax("update");
+      if (columnNames.isEmpty() && constraintName == null) {
+        throw new SqlException(
+            ErrorCode.SYNTAX_ERROR,
+            "ON CONFLICT DO UPDATE needs the columns or the name of the primary key",
+            position,
+            "Write ON CONFLICT (column, ...) DO UPDATE.");
+      }
+      List<Assignment> assignments = parseAssignments();
+      SqlNode condition = cursor.peekLexeme(0).matches("where") ? parseWhere() : null;
+      actions.add(new Action(true, condition, WritePrivilege.UPDATE, assignments));
+    }
+    actions.add(new Action(false, null, WritePrivilege.INSERT, List.of()));
+    SqlNode condition = SqlLiteral.createBoolean(true, SqlParserPos.ZERO);
+    return new ConflictClause(
+        columnNames,
+        constraintName,
+        new RowChange(RowChange.Kind.INSERT, null, target, alias, null, condition, actions));
   }
 
   private Action parseWhenClause(List<Action> earlierActions) {
