@@ -36,7 +36,6 @@ import java.util.stream.Collectors;
  * until it expires or the password changes.
  */
 public final class S3Credentials {
-  static final Duration LIFETIME = Duration.ofHours(12);
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(15);
   private static final int FILE_SIGNATURE_BYTES = 12;
   private static final BaseEncoding NAME_ENCODING = BaseEncoding.base16();
@@ -60,6 +59,7 @@ public final class S3Credentials {
   public record KeyOwner(
       String userName,
       String passwordFingerprint,
+      Duration keyLifetime,
       BooleanSupplier isRestricted,
       LongPredicate readableTableIds,
       Supplier<Set<String>> schemaNames) {
@@ -110,7 +110,7 @@ public final class S3Credentials {
     String keyId =
         table.tableId()
             + "-"
-            + clock.instant().plus(LIFETIME).getEpochSecond()
+            + clock.instant().plus(owner.keyLifetime()).getEpochSecond()
             + "-"
             + NAME_ENCODING.encode(owner.userName().getBytes(UTF_8))
             + (omittedColumnCount == 0 ? "" : "-" + omittedColumnCount);

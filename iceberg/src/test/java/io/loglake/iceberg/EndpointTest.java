@@ -78,7 +78,12 @@ class EndpointTest {
   private final AtomicBoolean isRestricted = new AtomicBoolean();
   private final S3Credentials.KeyOwner reader =
       new S3Credentials.KeyOwner(
-          "reader", "password", isRestricted::get, _ -> true, () -> Set.of("public"));
+          "reader",
+          "password",
+          Duration.ofHours(12),
+          isRestricted::get,
+          _ -> true,
+          () -> Set.of("public"));
   private final AtomicLong catalogMillis = new AtomicLong(START_MILLIS);
   private final InstantSource catalogTime = () -> Instant.ofEpochMilli(catalogMillis.get());
   private final LocalCatalog catalog = new LocalCatalog(catalogTime.withZone(ZoneOffset.UTC));
@@ -684,7 +689,7 @@ class EndpointTest {
   @Test
   void refusesExpiredKey() throws IOException {
     try (S3ObjectStore client =
-        createClient(startServer(Duration.ZERO), S3Credentials.LIFETIME.plusMinutes(1).negated())) {
+        createClient(startServer(Duration.ZERO), reader.keyLifetime().plusMinutes(1).negated())) {
       assertThatThrownBy(() -> await(client.readObject(dataKey)))
           .hasMessageContaining("has expired");
     }

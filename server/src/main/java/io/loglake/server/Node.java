@@ -18,6 +18,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
+import io.loglake.core.config.LdapSettings;
 import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Settings;
 import io.loglake.core.security.ScramVerifier;
@@ -36,6 +37,9 @@ import io.loglake.rpc.RpcOptions;
 import io.loglake.rpc.RpcServer;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.auth.Credential;
+import io.loglake.server.auth.LdapClient;
+import io.loglake.server.auth.LdapLogins;
+import io.loglake.server.auth.LdapOptions;
 import io.loglake.server.auth.SessionTokens;
 import io.loglake.server.config.PrivateFiles;
 import io.loglake.server.config.ResourcePlan;
@@ -165,7 +169,8 @@ public final class Node implements AutoCloseable {
         new Authenticator(
             settings.get(ServerSettings.ADMIN_PASSWORD),
             this::findStoredCredential,
-            queryLog::addLoginFailure);
+            queryLog::addLoginFailure,
+            LdapOptions.parse(settings).map(this::startLdapLogins).orElse(null));
     HttpAuthenticator httpAuthenticator =
         createHttpAuthenticator(authenticator, processContext.clock());
     HttpListener http = addService(new HttpListener(settings, ServerSettings.HTTP_PORT));
@@ -305,6 +310,15 @@ public final class Node implements AutoCloseable {
             connection.getObjectStore(),
             rpcServer,
             connection.getRpcClient()));
+  }
+
+  private LdapLogins startLdapLogins(LdapOptions options) {
+    LdapLogins logins =
+        new LdapLogins(addService(new LdapClient(options)), this::getConnectedCatalog);
+    addService(new PeriodicTasks())
+        .startTask(
+            "ldap-recheck", settings.get(LdapSettings.RECHECK_INTERVAL), logins::recheckLogins);
+    return logins;
   }
 
   private HttpAuthenticator createHttpAuthenticator(
@@ -473,6 +487,7 @@ public final class Node implements AutoCloseable {
     return new S3Credentials.KeyOwner(
         credential.user().name(),
         computeFingerprint(credential),
+        credential.getTokenLifetime(),
         () -> privileges.get().isRestricted(),
         tableId -> privileges.get().canReadTable(tableId),
         () -> privileges.get().listUsableSchemaNames());
@@ -487,7 +502,7 @@ public final class Node implements AutoCloseable {
     long userId = credential.user().userId();
     return credential.user().equals(UserIdentity.ADMIN)
         ? settings.get(ServerSettings.ADMIN_PASSWORD)
-        : credential.verifier().format() + (userId == 0 ? "" : userId);
+        : credential.formatPasswordState() + (userId == 0 ? "" : userId);
   }
 
   private Optional<UserAccount> findLatestUser(String userName) {
@@ -507,8 +522,10 @@ public final class Node implements AutoCloseable {
     return findLatestUser(userName)
         .flatMap(
             account ->
-                ScramVerifier.parse(account.scramVerifier())
-                    .map(verifier -> new Credential(account.getIdentity(), verifier)));
+                account.isLdapUser()
+                    ? Optional.of(new Credential(account.getIdentity(), null))
+                    : ScramVerifier.parse(account.scramVerifier())
+                        .map(verifier -> new Credential(account.getIdentity(), verifier)));
   }
 
   private NodeContext createContext(Role role) {

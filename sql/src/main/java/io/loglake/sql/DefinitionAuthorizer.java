@@ -165,8 +165,11 @@ record DefinitionAuthorizer(Privileges privileges, String statementName) {
     }
   }
 
+  /** With a local password, an LDAP user would keep its access after the directory ends it. */
   private boolean changesOwnPassword(Command.DefineUser change) {
     return !change.isNew()
+        && !change.removesPassword()
+        && !privileges.getUser().isLdapUser()
         && change.name().equals(privileges.getUserName())
         && change.isAdmin() == null
         && change.isRestricted() == null

@@ -4,6 +4,7 @@ import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.config.LdapSettings;
 import io.loglake.core.config.Setting;
 import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ObjectStore;
@@ -81,7 +82,7 @@ public final class SqlService {
     statementTimeout = settings.get(STATEMENT_TIMEOUT);
     queries = new QueryRegistry(settings.get(QUERY_HISTORY_SIZE));
     sessions = new ClusterSessions(catalog, queries, settings.get(QUERY_HISTORY_SIZE));
-    users = new UserDirectory(catalog);
+    users = new UserDirectory(catalog, LdapSettings.isEnabled(settings));
     temporaryTables = new TemporaryTables(catalog);
     systemTables = new SystemTables(catalog, objectStore, sessions, this::getIngest);
     definitions = new DefinitionExecutor(this, () -> Optional.ofNullable(ingest), this::getIngest);

@@ -1,5 +1,6 @@
 package io.loglake.sql;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Sets;
@@ -16,18 +17,21 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A user or a role, stored as JSON in the catalog property {@code user/<name>}.
  *
  * @param scramVerifier PostgreSQL's form, {@code
- *     SCRAM-SHA-256$iterations:salt$storedKey:serverKey}; empty for a role
+ *     SCRAM-SHA-256$iterations:salt$storedKey:serverKey}; empty for a role or an LDAP user
  * @param maxConcurrentQueries the limit on each query node, or 0 for none
  * @param timeLimitMillis the ceiling of {@code statement_timeout}, or 0 for none
  * @param memoryLimitBytes the heap of one query on one node, or 0 for {@code query.max_memory}
  * @param userId random and fixed at CREATE USER, or 0 if the stored record has none
  * @param grants a stored record without them is that of a member of {@link #READ_ALL_DATA}
  * @param roleNames the roles of which this user or role is a direct member
+ * @param ldapRoleNames those of {@code roleNames} that only an LDAP group gives; null unless the
+ *     user signs in through LDAP
  */
 public record UserAccount(
     int formatVersion,
@@ -41,7 +45,8 @@ public record UserAccount(
     Grants grants,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<WriteGrant> writeGrants,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<SchemaGrant> schemaGrants,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> roleNames) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> roleNames,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Set<String> ldapRoleNames) {
   /**
    * Version 1 had no grants. A node of that version must refuse a user whose grants it would
    * ignore.
@@ -81,7 +86,8 @@ public record UserAccount(
         Grants.NONE,
         Set.of(),
         Set.of(),
-        Set.of());
+        Set.of(),
+        null);
   }
 
   /** Returns the user from the catalog's local replica. */
@@ -116,19 +122,36 @@ public record UserAccount(
   }
 
   boolean canLogIn() {
-    return isAdmin || !scramVerifier.isEmpty();
+    return isAdmin || !scramVerifier.isEmpty() || isLdapUser();
+  }
+
+  @JsonIgnore
+  public boolean isLdapUser() {
+    return ldapRoleNames != null;
+  }
+
+  /**
+   * Replaces the memberships that LDAP groups give, and keeps those of GRANT. With null, the user
+   * no longer signs in through LDAP.
+   */
+  UserAccount withLdapRoleNames(@Nullable Set<String> groupRoleNames) {
+    Set<String> grantedNames =
+        Sets.difference(roleNames, Objects.requireNonNullElse(ldapRoleNames, Set.of()));
+    return withMemberships(
+        Sets.union(grantedNames, Objects.requireNonNullElse(groupRoleNames, Set.of())),
+        groupRoleNames == null ? null : Sets.difference(groupRoleNames, grantedNames));
   }
 
   UserAccount withGrants(Grants newGrants) {
-    return withPrivileges(newGrants, writeGrants, schemaGrants, roleNames);
+    return withPrivileges(newGrants, writeGrants, schemaGrants, roleNames, ldapRoleNames);
   }
 
   UserAccount withWriteGrants(Set<WriteGrant> newGrants) {
-    return withPrivileges(grants, newGrants, schemaGrants, roleNames);
+    return withPrivileges(grants, newGrants, schemaGrants, roleNames, ldapRoleNames);
   }
 
   UserAccount withSchemaGrants(Set<SchemaGrant> newGrants) {
-    return withPrivileges(grants, writeGrants, newGrants, roleNames);
+    return withPrivileges(grants, writeGrants, newGrants, roleNames, ldapRoleNames);
   }
 
   UserAccount withoutGrantsOn(RelationId relation) {
@@ -142,20 +165,28 @@ public record UserAccount(
   }
 
   UserAccount withMembership(String roleName, boolean isMember) {
-    Set<String> newNames = new TreeSet<>(roleNames);
-    if (isMember) {
-      newNames.add(roleName);
-    } else {
-      newNames.remove(roleName);
-    }
-    return withPrivileges(grants, writeGrants, schemaGrants, newNames);
+    Set<String> changed = Set.of(roleName);
+    return withMemberships(
+        isMember ? Sets.union(roleNames, changed) : Sets.difference(roleNames, changed),
+        ldapRoleNames == null ? null : Sets.difference(ldapRoleNames, changed));
+  }
+
+  private UserAccount withMemberships(
+      Set<String> newRoleNames, @Nullable Set<String> newLdapRoleNames) {
+    return withPrivileges(
+        grants,
+        writeGrants,
+        schemaGrants,
+        new TreeSet<>(newRoleNames),
+        newLdapRoleNames == null ? null : new TreeSet<>(newLdapRoleNames));
   }
 
   private UserAccount withPrivileges(
       Grants newGrants,
       Set<WriteGrant> newWriteGrants,
       Set<SchemaGrant> newSchemaGrants,
-      Set<String> newRoleNames) {
+      Set<String> newRoleNames,
+      @Nullable Set<String> newLdapRoleNames) {
     return new UserAccount(
         FORMAT_VERSION,
         name,
@@ -168,7 +199,8 @@ public record UserAccount(
         newGrants,
         newWriteGrants,
         newSchemaGrants,
-        newRoleNames);
+        newRoleNames,
+        newLdapRoleNames);
   }
 
   Duration limitTimeout(Duration timeout) {

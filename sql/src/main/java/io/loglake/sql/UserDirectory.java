@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,8 +35,10 @@ final class UserDirectory {
   private static final Pattern MD5_HASH = Pattern.compile("md5[0-9a-f]{32}");
 
   private final Catalog catalog;
+  private final boolean isLdapEnabled;
 
-  UserDirectory(Catalog catalog) {
+  UserDirectory(Catalog catalog, boolean isLdapEnabled) {
+    this.isLdapEnabled = isLdapEnabled;
     this.catalog = catalog;
   }
 
@@ -101,10 +104,22 @@ final class UserDirectory {
         .toList();
   }
 
+  static boolean isWellFormedName(String name) {
+    return name.length() <= UserIdentity.MAX_NAME_LENGTH
+        && name.chars().noneMatch(Character::isISOControl);
+  }
+
+  static boolean isReservedName(String name) {
+    return name.equals("public") || name.equals("none") || name.startsWith("pg_");
+  }
+
+  private static boolean makesLdapUser(Command.DefineUser command) {
+    return command.removesPassword() || (command.isNew() && command.password() == null);
+  }
+
   private static void validateName(String name) {
     checkNotBuiltIn(name);
-    if (name.length() > UserIdentity.MAX_NAME_LENGTH
-        || name.chars().anyMatch(Character::isISOControl)) {
+    if (!isWellFormedName(name)) {
       throw new LogLakeException(
           ErrorCode.INVALID_PARAMETER_VALUE,
           "a user name has at most "
@@ -113,14 +128,20 @@ final class UserDirectory {
     }
   }
 
-  static void validateCommand(Command.DefineUser command, boolean userExists) {
+  private void validateCommand(Command.DefineUser command, boolean userExists) {
     validateName(command.name());
     if (command.isNew() && command.name().equals(UserAccount.READ_ALL_DATA)) {
       throw createReservedNameError(command.name());
     }
-    if (command.isNew() && command.password() == null) {
+    if (makesLdapUser(command) && !isLdapEnabled) {
       throw new LogLakeException(
-          ErrorCode.INVALID_PARAMETER_VALUE, "CREATE USER requires PASSWORD");
+          ErrorCode.INVALID_PARAMETER_VALUE,
+          "a user requires PASSWORD unless auth.ldap_url is set");
+    }
+    if (makesLdapUser(command) && !LdapAccounts.isValidName(command.name())) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_PARAMETER_VALUE,
+          "a user without PASSWORD signs in through LDAP, so its name must be in lower case and not reserved");
     }
     String password = command.password();
     if (password != null && (password.isEmpty() || password.length() > MAX_PASSWORD_LENGTH)) {
@@ -170,10 +191,15 @@ final class UserDirectory {
                 base.withMembership(UserAccount.READ_ALL_DATA, !isRestricted)
                     .withGrants(isRestricted ? base.grants() : Grants.NONE);
           }
+          if (verifier != null) {
+            base = base.withLdapRoleNames(null);
+          } else if (makesLdapUser(command) && !base.isLdapUser()) {
+            base = base.withLdapRoleNames(Set.of());
+          }
           return new UserAccount(
               UserAccount.FORMAT_VERSION,
               command.name(),
-              Objects.requireNonNullElse(verifier, base.scramVerifier()),
+              base.isLdapUser() ? "" : Objects.requireNonNullElse(verifier, base.scramVerifier()),
               Objects.requireNonNullElse(command.isAdmin(), base.isAdmin()),
               Objects.requireNonNullElse(
                   command.maxConcurrentQueries(), base.maxConcurrentQueries()),
@@ -183,7 +209,8 @@ final class UserDirectory {
               base.grants(),
               base.writeGrants(),
               base.schemaGrants(),
-              base.roleNames());
+              base.roleNames(),
+              base.ldapRoleNames());
         });
     if (Boolean.TRUE.equals(command.isRestricted())) {
       CatalogReader reader = CatalogReader.of(batch);
@@ -200,7 +227,7 @@ final class UserDirectory {
 
   static void createRole(DefinitionBatch batch, String name) {
     validateName(name);
-    if (name.equals("public") || name.equals("none") || name.startsWith("pg_")) {
+    if (isReservedName(name)) {
       throw createReservedNameError(name);
     }
     if (findStoredAccount(batch, name).isPresent()) {
@@ -255,7 +282,7 @@ final class UserDirectory {
     return true;
   }
 
-  private static UserAccount createAccount(String name) {
+  static UserAccount createAccount(String name) {
     return UserAccount.createEmpty(name, new SecureRandom().nextLong(1, Long.MAX_VALUE), false);
   }
 
@@ -266,6 +293,7 @@ final class UserDirectory {
         command.name(),
         command.isNew(),
         verifier,
+        command.removesPassword(),
         command.isAdmin(),
         command.isRestricted(),
         command.maxConcurrentQueries(),

@@ -234,7 +234,8 @@ final class SessionTest {
         "{\"formatVersion\":1,\"name\":\"ann\",\"scramVerifier\":\"v\",\"isAdmin\":true,\"maxConcurrentQueries\":3}";
     assertThat(UserAccount.decode(json))
         .isEqualTo(
-            new UserAccount(1, "ann", "v", true, 3, 0, 0, 0, null, Set.of(), Set.of(), Set.of()));
+            new UserAccount(
+                1, "ann", "v", true, 3, 0, 0, 0, null, Set.of(), Set.of(), Set.of(), null));
     assertThatThrownBy(() -> UserAccount.decode(json.replace(":1,", ":3,")))
         .hasMessageContaining("formatVersion=3");
   }

@@ -11,12 +11,14 @@ import com.google.common.net.InetAddresses;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.security.ScramVerifier;
+import io.loglake.sql.LdapAccounts;
 import io.loglake.sql.UserIdentity;
 import io.loglake.sql.querylog.LoginAttempt;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -32,17 +34,26 @@ public final class Authenticator {
       ScramVerifier.create(UUID.randomUUID().toString());
   private final Function<String, Optional<Credential>> storedCredentials;
   private final Consumer<LoginAttempt> failureRecorder;
+  private final @Nullable LdapLogins ldapLogins;
   private final HashFunction keyedHash;
   private final Cache<HashCode, Boolean> acceptedCredentials =
       CacheBuilder.newBuilder().maximumSize(10_000).build();
 
-  /**
-   * {@code storedCredentials} returns the current state of a user made by CREATE USER, or throws.
-   */
+  /** Creates an authenticator without an LDAP directory. */
   public Authenticator(
       String adminPassword,
       Function<String, Optional<Credential>> storedCredentials,
       Consumer<LoginAttempt> failureRecorder) {
+    this(adminPassword, storedCredentials, failureRecorder, null);
+  }
+
+  /** {@code storedCredentials} returns the current state of a user in the catalog, or throws. */
+  public Authenticator(
+      String adminPassword,
+      Function<String, Optional<Credential>> storedCredentials,
+      Consumer<LoginAttempt> failureRecorder,
+      @Nullable LdapLogins ldapLogins) {
+    this.ldapLogins = ldapLogins;
     this.failureRecorder = failureRecorder;
     this.adminVerifier = ScramVerifier.create(adminPassword);
     this.storedCredentials = storedCredentials;
@@ -54,11 +65,7 @@ public final class Authenticator {
    * which users exist.
    */
   public Credential getCredential(String userName) {
-    if (userName.equals(ADMIN_USER)) {
-      return new Credential(UserIdentity.ADMIN, adminVerifier);
-    }
-    return storedCredentials
-        .apply(userName)
+    return findCredential(userName)
         .orElseGet(
             () -> {
               byte[] salt = Arrays.copyOf(keyedHash.hashString(userName, UTF_8).asBytes(), 16);
@@ -72,12 +79,52 @@ public final class Authenticator {
             });
   }
 
+  private Optional<Credential> findCredential(String userName) {
+    return userName.equals(ADMIN_USER)
+        ? Optional.of(new Credential(UserIdentity.ADMIN, adminVerifier))
+        : storedCredentials
+            .apply(userName)
+            .filter(credential -> credential.verifier() != null || isLdapEnabled());
+  }
+
+  public boolean isLdapEnabled() {
+    return ldapLogins != null;
+  }
+
+  /** Returns whether the directory, and no local password, decides a login as {@code userName}. */
+  public boolean usesLdap(String userName) {
+    return isLdapEnabled() && findCredential(userName).map(Credential::verifier).isEmpty();
+  }
+
+  /** Checks a password with the directory, if {@link #usesLdap}. No result is cached. */
+  public Optional<Credential> verifyLdapPassword(String userName, String password) {
+    return ldapLogins == null || !usesLdap(userName)
+        ? Optional.empty()
+        : ldapLogins.authenticateUser(userName, password).map(user -> new Credential(user, null));
+  }
+
+  /** See {@link LdapLogins#registerLogin}. */
+  public Runnable registerLdapLogin(UserIdentity user, String password, Runnable refusalHandler) {
+    return Objects.requireNonNull(ldapLogins).registerLogin(user, password, refusalHandler);
+  }
+
+  /** Returns the user to whom the query log attributes a failed login as {@code userName}. */
+  public UserIdentity resolveLoginName(String userName) {
+    return getCredential(usesLdap(userName) ? LdapAccounts.normalizeName(userName) : userName)
+        .user();
+  }
+
   /**
-   * Checks a plain password. Accepted ones are cached, because key derivation takes milliseconds.
+   * Checks a local user's plain password. Accepted ones are cached, because key derivation takes
+   * milliseconds.
    */
   public Optional<Credential> verifyPassword(String userName, String password) {
-    Credential credential = getCredential(userName);
-    ScramVerifier verifier = credential.verifier();
+    // With a directory, the SQL handshake shows who has a local password, so timing hides nothing.
+    Credential credential =
+        isLdapEnabled() ? findCredential(userName).orElse(null) : getCredential(userName);
+    if (credential == null || !(credential.verifier() instanceof ScramVerifier verifier)) {
+      return Optional.empty();
+    }
     HashCode cacheKey = keyedHash.hashString(verifier.format() + password, UTF_8);
     if (acceptedCredentials.getIfPresent(cacheKey) == null) {
       if (!verifier.matchesPassword(password)) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.security.MessageDigest;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -17,8 +16,6 @@ import java.util.regex.Pattern;
  * it expires, its user is dropped, or that user's password changes. Thread-safe.
  */
 public final class SessionTokens {
-  public static final Duration LIFETIME = Duration.ofHours(12);
-
   /** The user name in hexadecimal, the expiration time in epoch seconds, and the signature. */
   private static final Pattern TOKEN =
       Pattern.compile("((?:[0-9a-f]{2})++)\\.([0-9]{1,18})\\.[0-9a-f]{64}");
@@ -40,7 +37,8 @@ public final class SessionTokens {
   }
 
   public String createToken(Credential credential) {
-    return formatToken(credential, clock.instant().plus(LIFETIME).getEpochSecond());
+    return formatToken(
+        credential, clock.instant().plus(credential.getTokenLifetime()).getEpochSecond());
   }
 
   /** Returns the current credential of the user of {@code token}, or empty if it is not valid. */
@@ -65,7 +63,9 @@ public final class SessionTokens {
     String claims = HexFormat.of().formatHex(userName.getBytes(UTF_8)) + "." + expirationSeconds;
     // The verifier of admin has a different salt in each process.
     String passwordState =
-        userName.equals(Authenticator.ADMIN_USER) ? adminPassword : credential.verifier().format();
+        userName.equals(Authenticator.ADMIN_USER)
+            ? adminPassword
+            : credential.formatPasswordState();
     String message = claims + "." + credential.user().userId() + "." + passwordState;
     return claims + "." + signer.hashString(message, UTF_8);
   }

@@ -3,6 +3,7 @@ package io.loglake.server.config;
 import io.loglake.blob.BlobService;
 import io.loglake.catalog.CatalogSettings;
 import io.loglake.compaction.CompactionService;
+import io.loglake.core.config.LdapSettings;
 import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Setting;
 import io.loglake.ingest.IngestSettings;
@@ -26,6 +27,7 @@ public final class SettingRegistry {
                       // One list a line.
                       NodeSettings.SETTINGS,
                       ServerSettings.SETTINGS,
+                      LdapSettings.SETTINGS,
                       RpcOptions.SETTINGS,
                       BlobService.SETTINGS,
                       S3ObjectStore.SETTINGS,

@@ -59,7 +59,10 @@ public final class HttpAuthenticator {
     return page != null && !page.matches("(?i)https?://" + Pattern.quote(host) + "(/.*)?");
   }
 
-  /** Both the user name and the password may contain colons, so each one may be the separator. */
+  /**
+   * Both the user name and the password may contain colons, so each one may be the separator. The
+   * directory gets only the text before the first as a name, because it may log names.
+   */
   private Optional<Credential> verifyCredentials(String credentials) {
     for (int separatorIndex = credentials.indexOf(':');
         separatorIndex >= 0 && separatorIndex <= UserIdentity.MAX_NAME_LENGTH;
@@ -71,7 +74,10 @@ public final class HttpAuthenticator {
         return credential;
       }
     }
-    return Optional.empty();
+    String[] parts = credentials.split(":", 2);
+    return parts.length == 2
+        ? authenticator.verifyLdapPassword(parts[0], parts[1])
+        : Optional.empty();
   }
 
   /** Returns the Authorization header. Throws if the request is from a page of another origin. */
@@ -109,7 +115,7 @@ public final class HttpAuthenticator {
   /** Adds a failed login to the query log. {@code userName} is null if the request names none. */
   public void recordFailure(HttpExchange exchange, @Nullable String userName) {
     authenticator.recordFailure(
-        userName == null ? null : authenticator.getCredential(userName).user(),
+        userName == null ? null : authenticator.resolveLoginName(userName),
         Authenticator.formatAddress(exchange.getRemoteAddress()),
         APPLICATION_NAME);
   }

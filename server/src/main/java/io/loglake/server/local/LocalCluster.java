@@ -18,6 +18,7 @@ import io.loglake.rpc.Tls;
 import io.loglake.rpc.TlsChecks;
 import io.loglake.server.ClusterConnection;
 import io.loglake.server.auth.Authenticator;
+import io.loglake.server.auth.LdapOptions;
 import io.loglake.server.config.Configuration;
 import io.loglake.server.config.PrivateFiles;
 import io.loglake.server.config.ServerSettings;
@@ -156,6 +157,7 @@ public final class LocalCluster {
   private static void checkStartable(Settings settings) {
     var _ = ClusterConnection.requireSecret(settings);
     ServerSettings.checkAdminPassword(settings);
+    var _ = LdapOptions.parse(settings);
     var _ = Tls.create(settings);
   }
 

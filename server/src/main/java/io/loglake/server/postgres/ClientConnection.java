@@ -57,7 +57,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                   session, writer, memory, action -> submitTask(0, action), this::pollMessage);
           protocol = started;
           session.setProtocolObjects(started);
-          session.setTerminationHandler(cause -> terminateConnection(started, cause));
+          session.setTerminationHandler(this::terminateConnection);
           int processId = session.getProcessId();
           processIdListener.accept(processId);
           writer.writeMessage('K', output -> output.writeInt(processId).writeInt(secretKey));
@@ -72,9 +72,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void terminateConnection(QueryProtocol current, LogLakeException cause) {
+  void terminateConnection(LogLakeException cause) {
     submitTask(0, () -> closeWithError(cause));
-    current.abandonRequests();
+    if (protocol instanceof QueryProtocol current) {
+      current.abandonRequests();
+    }
     // A client that does not read would otherwise block the task above.
     channel
         .eventLoop()

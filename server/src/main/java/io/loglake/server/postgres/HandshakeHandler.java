@@ -2,10 +2,12 @@ package io.loglake.server.postgres;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.security.ScramVerifier;
 import io.loglake.server.auth.Authenticator;
 import io.loglake.server.auth.Credential;
 import io.loglake.server.auth.ScramExchange;
 import io.loglake.sql.SqlService;
+import io.loglake.sql.UserIdentity;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +31,7 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<FrontendMessage
   private static final int SSL_REQUEST = 80877103;
   private static final int GSS_REQUEST = 80877104;
   private static final int AUTHENTICATION_OK = 0;
+  private static final int AUTHENTICATION_CLEARTEXT_PASSWORD = 3;
   private static final int AUTHENTICATION_SASL = 10;
   private static final int AUTHENTICATION_SASL_CONTINUE = 11;
   private static final int AUTHENTICATION_SASL_FINAL = 12;
@@ -42,7 +46,7 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<FrontendMessage
   private final Map<String, String> parameters = new LinkedHashMap<>();
   private String userName = "";
 
-  /** Null while no SASL response is expected. */
+  /** Null while no response is expected. */
   private @Nullable Consumer<FrontendMessage> responseHandler;
 
   private boolean isEncrypted;
@@ -72,12 +76,48 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<FrontendMessage
       handleStartupPacket(context, message);
     } else if (message.getType() != 'p' || responseHandler == null) {
       throw new LogLakeException(
-          ErrorCode.PROTOCOL_VIOLATION, "Expected one SASL response to each challenge");
+          ErrorCode.PROTOCOL_VIOLATION, "Expected one response to each challenge");
     } else {
       Consumer<FrontendMessage> handler = responseHandler;
       responseHandler = null;
       handler.accept(message);
     }
+  }
+
+  private void requestAuthentication(ChannelHandlerContext context, boolean usesLdap) {
+    if (usesLdap) {
+      // A bind needs the password itself. LdapOptions admits only TLS and loopback listeners.
+      responseHandler = response -> verifyLdapPassword(context, response.readString());
+      writeAuthentication(AUTHENTICATION_CLEARTEXT_PASSWORD, "");
+    } else {
+      responseHandler = response -> sendChallenge(context, response);
+      writeAuthentication(AUTHENTICATION_SASL, ScramExchange.MECHANISM + "\0\0");
+    }
+    writer.flush();
+  }
+
+  private void verifyLdapPassword(ChannelHandlerContext context, String password) {
+    runBlockingTask(
+        context,
+        () ->
+            authenticator
+                .verifyLdapPassword(userName, password)
+                .orElseThrow(() -> refuseLogin(authenticator.resolveLoginName(userName)))
+                .user(),
+        user -> {
+          ClientConnection connection = acceptLogin(context, user);
+          Runnable deregistration =
+              authenticator.registerLdapLogin(
+                  user,
+                  password,
+                  () ->
+                      connection.terminateConnection(
+                          new LogLakeException(
+                              ErrorCode.INVALID_AUTHORIZATION,
+                              "the LDAP login of user \"%s\" is no longer valid"
+                                  .formatted(user.name()))));
+          context.channel().closeFuture().addListener(_ -> deregistration.run());
+        });
   }
 
   private void sendChallenge(ChannelHandlerContext context, FrontendMessage message) {
@@ -87,10 +127,14 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<FrontendMessage
     }
     message.readInt();
     String clientFirstMessage = message.readRemainingText();
-    fetchCredential(
+    runBlockingTask(
         context,
+        () -> authenticator.getCredential(userName),
         credential -> {
-          ScramExchange exchange = new ScramExchange(credential.verifier(), clientFirstMessage);
+          if (!(credential.verifier() instanceof ScramVerifier verifier)) {
+            throw refuseLogin(credential.user());
+          }
+          ScramExchange exchange = new ScramExchange(verifier, clientFirstMessage);
           responseHandler = response -> verifyProof(context, credential, exchange, response);
           writeAuthentication(AUTHENTICATION_SASL_CONTINUE, exchange.getServerFirstMessage());
           writer.flush();
@@ -105,44 +149,47 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<FrontendMessage
     String serverFinalMessage =
         exchange
             .verifyClientProof(message.readRemainingText())
-            .orElseThrow(() -> refuseLogin(credential));
+            .orElseThrow(() -> refuseLogin(credential.user()));
     // The account may have changed while the client delayed its proof.
-    fetchCredential(
+    runBlockingTask(
         context,
+        () -> authenticator.getCredential(userName),
         latest -> {
           if (!latest.equals(credential)) {
-            throw refuseLogin(credential);
+            throw refuseLogin(credential.user());
           }
           writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinalMessage);
-          writeAuthentication(AUTHENTICATION_OK, "");
-          loginTimeout.cancel(false);
-          decoder.finishAuthentication(server.getMaxMessageBytes());
-          context
-              .pipeline()
-              .replace(
-                  this,
-                  "connection",
-                  server.openConnection(context.channel(), writer, credential.user(), parameters));
+          acceptLogin(context, credential.user());
         });
   }
 
-  private LogLakeException refuseLogin(Credential credential) {
+  private ClientConnection acceptLogin(ChannelHandlerContext context, UserIdentity user) {
+    writeAuthentication(AUTHENTICATION_OK, "");
+    loginTimeout.cancel(false);
+    decoder.finishAuthentication(server.getMaxMessageBytes());
+    ClientConnection connection =
+        server.openConnection(context.channel(), writer, user, parameters);
+    context.pipeline().replace(this, "connection", connection);
+    return connection;
+  }
+
+  private LogLakeException refuseLogin(UserIdentity user) {
     authenticator.recordFailure(
-        credential.user(),
+        user,
         parameters.getOrDefault(SqlService.CLIENT_ADDRESS, ""),
         parameters.getOrDefault("application_name", ""));
     return Authenticator.createLoginFailure(userName);
   }
 
-  /** Reads the catalog on another thread, then runs {@code consumer} on the event loop. */
-  private void fetchCredential(ChannelHandlerContext context, Consumer<Credential> consumer) {
+  /** Runs {@code task} on another thread, then {@code consumer} on the event loop. */
+  private <T> void runBlockingTask(
+      ChannelHandlerContext context, Supplier<T> task, Consumer<T> consumer) {
     var _ =
-        CompletableFuture.supplyAsync(
-                () -> authenticator.getCredential(userName), Thread::startVirtualThread)
+        CompletableFuture.supplyAsync(task, Thread::startVirtualThread)
             .thenAcceptAsync(
-                credential -> {
+                result -> {
                   if (!hasFailed && context.channel().isActive()) {
-                    consumer.accept(credential);
+                    consumer.accept(result);
                   }
                 },
                 context.executor())
@@ -173,16 +220,23 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<FrontendMessage
         }
       }
       default -> {
-        startAuthentication(code, message);
+        readStartupMessage(code, message);
         parameters.put(
             SqlService.CLIENT_ADDRESS,
             Authenticator.formatAddress(context.channel().remoteAddress()));
-        responseHandler = response -> sendChallenge(context, response);
+        if (authenticator.isLdapEnabled()) {
+          runBlockingTask(
+              context,
+              () -> authenticator.usesLdap(userName),
+              usesLdap -> requestAuthentication(context, usesLdap));
+        } else {
+          requestAuthentication(context, false);
+        }
       }
     }
   }
 
-  private void startAuthentication(int protocolVersion, FrontendMessage message) {
+  private void readStartupMessage(int protocolVersion, FrontendMessage message) {
     if (protocolVersion >>> 16 != 3) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
@@ -217,8 +271,6 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<FrontendMessage
           });
     }
     decoder.finishStartup();
-    writeAuthentication(AUTHENTICATION_SASL, ScramExchange.MECHANISM + "\0\0");
-    writer.flush();
   }
 
   private void writeAuthentication(int code, String payload) {

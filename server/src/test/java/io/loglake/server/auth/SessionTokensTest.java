@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.core.security.ScramVerifier;
 import io.loglake.sql.UserIdentity;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,7 +31,7 @@ class SessionTokensTest {
   void expiresAfterItsLifetime() {
     String token = tokens.createToken(ANALYST);
 
-    currentTime = currentTime.plus(SessionTokens.LIFETIME).minusSeconds(1);
+    currentTime = currentTime.plus(Duration.ofHours(12)).minusSeconds(1);
     assertThat(tokens.verifyToken(token)).contains(ANALYST);
     currentTime = currentTime.plusSeconds(1);
     assertThat(tokens.verifyToken(token)).isEmpty();

@@ -314,11 +314,15 @@ public sealed interface Command {
     TRUNCATE
   }
 
-  /** CREATE USER or ALTER USER. A null attribute keeps its current or default value. */
+  /**
+   * CREATE USER or ALTER USER. A null attribute keeps its current or default value. {@code
+   * removesPassword} is PASSWORD NULL.
+   */
   record DefineUser(
       String name,
       boolean isNew,
       @Nullable String password,
+      boolean removesPassword,
       @Nullable Boolean isAdmin,
       @Nullable Boolean isRestricted,
       @Nullable Integer maxConcurrentQueries,

@@ -33,13 +33,17 @@ final class UserParser {
 
   private Command parseAttributes(String name, boolean isNew) {
     String password = null;
+    boolean removesPassword = false;
     Boolean isAdmin = null;
     Boolean isRestricted = null;
     Integer maxConcurrentQueries = null;
     Long timeLimitMillis = null;
     Long memoryLimitBytes = null;
     while (!cursor.isAtEnd()) {
-      if (cursor.acceptSyntax("password") || cursor.acceptSyntax("encrypted", "password")) {
+      if (cursor.acceptSyntax("password", "null")) {
+        password = null;
+        removesPassword = true;
+      } else if (cursor.acceptSyntax("password") || cursor.acceptSyntax("encrypted", "password")) {
         if (cursor.peekLexeme(0).kind() != Kind.STRING) {
           throw new SqlException(
               ErrorCode.SYNTAX_ERROR,
@@ -48,6 +52,7 @@ final class UserParser {
               null);
         }
         password = cursor.readLexeme().text();
+        removesPassword = false;
       } else if (cursor.acceptSyntax("role", "admin") || cursor.acceptSyntax("superuser")) {
         isAdmin = true;
       } else if (cursor.acceptSyntax("role", "read_only")
@@ -73,6 +78,7 @@ final class UserParser {
         name,
         isNew,
         password,
+        removesPassword,
         isAdmin,
         isRestricted,
         maxConcurrentQueries,
