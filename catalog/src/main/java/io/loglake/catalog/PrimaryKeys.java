@@ -39,6 +39,13 @@ public final class PrimaryKeys {
   static Map<String, String> completeOptions(
       String tableName, List<ColumnDefinition> columns, Map<String, String> options) {
     List<String> keyNames = PrimaryKey.listColumnNames(options);
+    if (TableOptions.parse(tableName, options).format() == RecordFormat.DEBEZIUM_JSON
+        && (keyNames.isEmpty()
+            || "first_row".equalsIgnoreCase(options.get(TableOptions.MERGE_ENGINE)))) {
+      throw new LogLakeException(
+          ErrorCode.INVALID_PARAMETER_VALUE,
+          "format = 'debezium-json' needs a PRIMARY KEY with merge_engine = 'deduplicate'");
+    }
     if (keyNames.isEmpty()) {
       checkNoKeyOption(options);
       return options;

@@ -6,19 +6,25 @@ import java.util.Locale;
 public enum RecordFormat {
   JSON,
   AVRO,
-  PROTOBUF;
+  PROTOBUF,
+  DEBEZIUM_JSON;
 
   static RecordFormat parse(String text) {
     for (RecordFormat format : values()) {
-      if (format.name().equalsIgnoreCase(text)) {
+      if (format.toString().equalsIgnoreCase(text)) {
         return format;
       }
     }
-    throw TableOptions.createValueError(TableOptions.FORMAT, text, "'json', 'avro' or 'protobuf'");
+    throw TableOptions.createValueError(
+        TableOptions.FORMAT, text, "'json', 'avro', 'protobuf' or 'debezium-json'");
+  }
+
+  public boolean isJson() {
+    return this == JSON || this == DEBEZIUM_JSON;
   }
 
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

@@ -24,6 +24,9 @@ final class ColumnBuffer {
 
   final boolean isReal;
 
+  /** Whether a DATE is a number of days, and JSON the content of a string, as Debezium has them. */
+  final boolean readsChangeEvents;
+
   /** The largest absolute value, unscaled, that fits the type whatever its sign. */
   final long maxMagnitude;
 
@@ -49,7 +52,13 @@ final class ColumnBuffer {
   private final long[] numbers;
   final TextBuffer texts = new TextBuffer();
 
-  ColumnBuffer(Column column, int rowCapacity, EpochUnit epochUnit, boolean roundsDecimals) {
+  ColumnBuffer(
+      Column column,
+      int rowCapacity,
+      EpochUnit epochUnit,
+      boolean roundsDecimals,
+      boolean readsChangeEvents) {
+    this.readsChangeEvents = readsChangeEvents;
     this.roundsDecimals = roundsDecimals;
     this.column = column;
     kind = column.type().kind();
@@ -114,6 +123,20 @@ final class ColumnBuffer {
   void setNumber(int row, long value) {
     numbers[row] = value;
     isNull[row] = false;
+  }
+
+  long getNumber(int row) {
+    return numbers[row];
+  }
+
+  /** Copies a number or a text that is not NULL. */
+  void copyValue(int row, ColumnBuffer source, int sourceRow) {
+    if (kind == TypeKind.VARCHAR) {
+      byte[] text = source.texts.getValue(sourceRow);
+      setText(row, Arrays.copyOf(text, text.length + JsonScanner.PADDING_BYTES), 0, text.length);
+    } else {
+      setNumber(row, source.numbers[sourceRow]);
+    }
   }
 
   void setText(int row, byte[] source, int start, int length) {

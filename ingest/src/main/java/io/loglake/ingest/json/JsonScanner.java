@@ -4,7 +4,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Validating scans of one JSON text (RFC 8259, strict UTF-8). Each takes a position and returns the
@@ -116,6 +118,24 @@ final class JsonScanner {
 
   String getString() {
     return new String(stringBytes, stringStart, stringLength, StandardCharsets.UTF_8);
+  }
+
+  /** Returns whether the text continues with {@code expected} at {@code start}. */
+  boolean hasText(int start, byte[] expected) {
+    int end = start + expected.length;
+    return end <= textLength && Arrays.equals(bytes, start, end, expected, 0, expected.length);
+  }
+
+  /**
+   * Scans an object. {@code valueReader} scans each value, and finds its name in the string fields.
+   */
+  int scanObject(int start, IntUnaryOperator valueReader) {
+    int position = skipPunctuation(start, '{');
+    for (boolean isFirst = true; bytes[position] != '}'; isFirst = false) {
+      int nameEnd = scanString(isFirst ? position : skipPunctuation(position, ','));
+      position = skipWhitespace(valueReader.applyAsInt(skipPunctuation(nameEnd, ':')));
+    }
+    return position + 1;
   }
 
   /** Validates any value. Nesting depth is limited only by the length of the text. */

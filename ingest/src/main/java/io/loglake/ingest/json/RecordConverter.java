@@ -1,7 +1,9 @@
 package io.loglake.ingest.json;
 
+import io.loglake.catalog.RecordFormat;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.PrimaryKey;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.vector.Batch;
@@ -52,6 +54,11 @@ public final class RecordConverter {
   private final List<ColumnBuffer> columns;
   private final List<ColumnBuffer> userColumns;
   private final ColumnBuffer[] requiredColumns;
+  private final List<Column> keyColumns;
+
+  /** Null unless the records are change events. */
+  private final @Nullable TombstoneBuffer tombstones;
+
   private final ColumnBuffer partitionColumn;
   private final ColumnBuffer offsetColumn;
   private final ColumnBuffer arrivalColumn;
@@ -105,26 +112,31 @@ public final class RecordConverter {
 
   /** {@code defaultValues} has the JSON value of a column for the records that lack its field. */
   public RecordConverter(TableDefinition table, Map<Column, String> defaultValues) {
-    this(table, defaultValues, RecordDecoder.PLAIN_JSON);
+    this(table, defaultValues, RecordDecoder.PLAIN_JSON, false);
   }
 
   /** The other constructors read plain JSON, whatever the table's format. */
   public RecordConverter(TableDefinition table, RecordDecoder decoder) {
-    this(table, Map.of(), decoder);
+    this(
+        table, Map.of(), decoder, TableOptions.parse(table).format() == RecordFormat.DEBEZIUM_JSON);
   }
 
   private RecordConverter(
-      TableDefinition table, Map<Column, String> defaultValues, RecordDecoder decoder) {
+      TableDefinition table,
+      Map<Column, String> defaultValues,
+      RecordDecoder decoder,
+      boolean readsChangeEvents) {
     this(
         table.schema(),
         EpochUnit.getTableUnit(table),
         TableOptions.parse(table).roundsDecimals(),
         defaultValues,
-        decoder);
+        readsChangeEvents ? new DebeziumDecoder(decoder, table.schema()) : decoder,
+        PrimaryKey.findKey(table).orElse(null));
   }
 
   public RecordConverter(TableSchema schema, EpochUnit epochUnit) {
-    this(schema, epochUnit, false, Map.of(), RecordDecoder.PLAIN_JSON);
+    this(schema, epochUnit, false, Map.of(), RecordDecoder.PLAIN_JSON, null);
   }
 
   private RecordConverter(
@@ -132,7 +144,10 @@ public final class RecordConverter {
       EpochUnit epochUnit,
       boolean roundsDecimals,
       Map<Column, String> defaultValues,
-      RecordDecoder decoder) {
+      RecordDecoder decoder,
+      @Nullable PrimaryKey key) {
+    boolean readsChangeEvents = decoder instanceof DebeziumDecoder;
+    keyColumns = key == null ? List.of() : key.columns();
     rowCapacity =
         Math.clamp(MAX_BATCH_VALUES / schema.columns().size(), 1, ColumnBuffer.MAX_ROW_CAPACITY);
     int copyCount = RowTextLimit.computeMaxCopyCount(schema);
@@ -144,11 +159,19 @@ public final class RecordConverter {
                 column ->
                     !column.isDropped()
                         && (column.type().valueType() != null || column.type().isJson()));
-    maxGroupRecordBytes = convertsText ? 0 : RowTextLimit.MAX_PATH_TEXT_BYTES / copyCount;
+    maxGroupRecordBytes =
+        convertsText || readsChangeEvents ? 0 : RowTextLimit.MAX_PATH_TEXT_BYTES / copyCount;
     columns =
         schema.columns().stream()
-            .map(column -> new ColumnBuffer(column, rowCapacity, epochUnit, roundsDecimals))
+            .map(
+                column ->
+                    new ColumnBuffer(
+                        column, rowCapacity, epochUnit, roundsDecimals, readsChangeEvents))
             .toList();
+    tombstones =
+        readsChangeEvents
+            ? new TombstoneBuffer(Objects.requireNonNull(key), schema, columns, rowCapacity)
+            : null;
     userColumns = columns.stream().filter(buffer -> !buffer.column.isHidden()).toList();
     requiredColumns =
         userColumns.stream()
@@ -182,7 +205,11 @@ public final class RecordConverter {
 
   /** Returns whether {@link #takeBatches} must be called before the next record is added. */
   public boolean isFull() {
-    return rowCount + group.size() + rejectedRows.size() >= rowCapacity
+    return rowCount
+                + group.size()
+                + rejectedRows.size()
+                + (tombstones == null ? 0 : tombstones.size())
+            >= rowCapacity
         || inputBytes >= maxInputBytes;
   }
 
@@ -325,6 +352,11 @@ public final class RecordConverter {
 
   /** Sets {@link #payload} and returns null, or returns why the record is rejected. */
   private @Nullable String decodeRecord(byte @Nullable [] bytes, int start, int length) {
+    if (bytes == null && tombstones != null) {
+      // Debezium follows each deletion with a null value, for Kafka's log compaction.
+      payload.action = RecordPayload.Action.IGNORE;
+      return null;
+    }
     if (bytes == null || length == 0) {
       return bytes == null ? "Record value is null" : "Record value is empty";
     }
@@ -352,11 +384,18 @@ public final class RecordConverter {
       if (reason != null) {
         throw new InvalidRecordException(reason);
       }
-      readPayload(Objects.requireNonNull(bytes));
+      if (payload.action == RecordPayload.Action.IGNORE) {
+        return false;
+      }
+      readPayload(Objects.requireNonNullElse(payload.convertedBytes, bytes));
       if (!defaultValuesByBuffer.isEmpty()) {
         defaultValuesByBuffer.forEach(this::readDefaultValue);
       }
-      checkValues();
+      if (payload.action == RecordPayload.Action.DELETE) {
+        Objects.requireNonNull(tombstones).checkKey(rowCount);
+      } else {
+        checkValues();
+      }
       if (forcedRejectionReason != null) {
         throw new InvalidRecordException(forcedRejectionReason);
       }
@@ -374,6 +413,11 @@ public final class RecordConverter {
     partitionColumn.setNumber(rowCount, partition);
     offsetColumn.setNumber(rowCount, offset);
     arrivalColumn.setNumber(rowCount, arrivalMillis);
+    if (payload.action == RecordPayload.Action.DELETE) {
+      Objects.requireNonNull(tombstones).addTombstone(rowCount);
+      columns.forEach(column -> column.clearRows(rowCount, rowCount + 1));
+      return false;
+    }
     rowCount++;
     return true;
   }
@@ -386,7 +430,8 @@ public final class RecordConverter {
                 columns.stream().map(column -> column.takeVector(rowCount)).toList(), rowCount),
             Vectors.createBatch(
                 TableSchema.REJECTED_RECORDS.columns().stream().map(Column::type).toList(),
-                rejectedRows));
+                rejectedRows),
+            tombstones == null ? new Batch(List.of(), 0) : tombstones.takeBatch());
     if (userColumns.stream().mapToLong(ColumnBuffer::getRetainedBytes).sum() > MAX_RETAINED_BYTES) {
       userColumns.forEach(ColumnBuffer::releaseMemory);
     }
@@ -402,6 +447,7 @@ public final class RecordConverter {
     valueReader.addedTextBytes = 0;
     long generatedBytes = 0;
     if (payload.reader == null) {
+      inputBytes += payload.convertedBytes == null ? 0 : length;
       scanner.loadText(bytes, payload.start, length);
       defaultValuesByBuffer.forEach((column, _) -> column.hasPathValue = false);
       parseRecord(length);
@@ -515,10 +561,18 @@ public final class RecordConverter {
     }
     for (ColumnBuffer column : requiredColumns) {
       if (column.isNull[rowCount]) {
-        throw new InvalidRecordException(
-            "Column %s is NOT NULL, but its field is missing or null"
-                .formatted(column.column.name()));
+        throw keyColumns.contains(column.column)
+            ? createMissingKeyError(column.column)
+            : new InvalidRecordException(
+                "Column %s is NOT NULL, but its field is missing or null"
+                    .formatted(column.column.name()));
       }
     }
+  }
+
+  static InvalidRecordException createMissingKeyError(Column column) {
+    return new InvalidRecordException(
+        "Column %s is in the primary key, but its field is missing or null"
+            .formatted(column.name()));
   }
 }

@@ -12,6 +12,18 @@ public final class RecordPayload {
   /** Null for a JSON object. */
   @Nullable SchemaReader reader;
 
+  /** If not null, the range is in this array instead. */
+  byte @Nullable [] convertedBytes;
+
+  Action action = Action.STORE;
+
+  /** What a record does to its table. */
+  enum Action {
+    STORE,
+    DELETE,
+    IGNORE
+  }
+
   RecordPayload() {}
 
   /** The range must not be empty. */
@@ -19,6 +31,12 @@ public final class RecordPayload {
     this.start = start;
     this.end = end;
     reader = null;
+    convertedBytes = null;
+  }
+
+  void setConvertedJson(byte[] object) {
+    setJson(0, object.length);
+    convertedBytes = object;
   }
 
   public void setBinary(int start, int end, SchemaReader reader) {

@@ -5,6 +5,7 @@ import io.loglake.core.type.DataType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 
@@ -20,6 +21,8 @@ final class ScalarConversions {
   /** Bounds the quadratic cost of BigDecimal. */
   private static final int MAX_NUMBER_LENGTH = 1100;
 
+  private static final long MIN_EPOCH_DAY = LocalDate.of(1, 1, 1).toEpochDay();
+  private static final long MAX_EPOCH_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
   private static final int ISO_DATE_LENGTH = "YYYY-MM-DD".length();
   private static final Pattern COMPACT_DATE = Pattern.compile("^([12]\\d{3})(\\d\\d)(\\d\\d)\\z");
   private static final Pattern OFFSET_SUFFIX = Pattern.compile("[+-][\\d:]+$");
@@ -47,6 +50,11 @@ final class ScalarConversions {
       case TIMESTAMP -> convertTimestamp(text, epochUnit);
       default -> throw new InvalidRecordException("is not a JSON object");
     };
+  }
+
+  /** Accepts the years 1 to 9999, as the text of a date does. */
+  static long convertEpochDays(String text) {
+    return convertExactNumber(parseNumber(text), 0, MIN_EPOCH_DAY, MAX_EPOCH_DAY);
   }
 
   private static long convertBoolean(String text) {

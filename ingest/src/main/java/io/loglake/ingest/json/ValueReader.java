@@ -268,12 +268,14 @@ final class ValueReader {
       return end;
     }
     String text =
-        first == '"' && !column.column.type().isJson()
+        first == '"' && (column.readsChangeEvents || !column.column.type().isJson())
             ? scanner.getString()
             : new String(scanner.bytes, start, end - start, StandardCharsets.UTF_8);
     try {
       if (column.kind == TypeKind.VARCHAR) {
         setConvertedText(column, row, text, end - start);
+      } else if (column.kind == TypeKind.DATE && column.readsChangeEvents && first != '"') {
+        column.setNumber(row, ScalarConversions.convertEpochDays(text));
       } else if (!text.isEmpty()) {
         column.setNumber(
             row,

@@ -3,8 +3,11 @@ package io.loglake.ingest.produce;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.PrimaryKey;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.ingest.ClockStepDetector;
 import io.loglake.ingest.SourceTopics;
 import java.time.Clock;
@@ -92,11 +95,12 @@ public final class RecordProducer implements AutoCloseable {
   }
 
   /**
-   * Appends {@code records} to one partition of {@code topic} in order, and returns once all
-   * in-sync replicas have all of them. Throws {@code PROGRAM_LIMIT_EXCEEDED} before it sends any,
-   * or {@code UNAVAILABLE}, after which any of them may be stored.
+   * Appends {@code records} to one partition of the topic of {@code table} in order, and returns
+   * once all in-sync replicas have all of them. Throws {@code PROGRAM_LIMIT_EXCEEDED} before it
+   * sends any, or {@code UNAVAILABLE}, after which any of them may be stored.
    */
-  public void sendRecords(String topic, JsonRecords records) {
+  public void sendRecords(TableDefinition table, JsonRecords records) {
+    String topic = TableOptions.parse(table).kafkaTopic();
     if (records.getRecordCount() == 0) {
       return;
     }
@@ -107,7 +111,10 @@ public final class RecordProducer implements AutoCloseable {
     boolean hasFailed = true;
     try {
       int partition =
-          selector.selectPartition(client.producer.partitionsFor(topic), records.getTextBytes());
+          dependsOnOrder(table)
+              ? 0
+              : selector.selectPartition(
+                  client.producer.partitionsFor(topic), records.getTextBytes());
       outcome = "Some of the records may have been stored";
       sendToPartition(client.producer, topic, partition, records);
       hasFailed = false;
@@ -117,6 +124,13 @@ public final class RecordProducer implements AutoCloseable {
     } finally {
       releaseClient(client, hasFailed);
     }
+  }
+
+  /** A later request replaces the rows of an earlier one only if both are in one partition. */
+  private static boolean dependsOnOrder(TableDefinition table) {
+    return PrimaryKey.findKey(table)
+        .filter(key -> key.mergeEngine() == PrimaryKey.MergeEngine.DEDUPLICATE)
+        .isPresent();
   }
 
   private static LogLakeException createUnavailableError(String outcome, Exception cause) {

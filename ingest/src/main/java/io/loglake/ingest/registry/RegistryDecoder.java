@@ -52,7 +52,7 @@ public final class RegistryDecoder implements RecordDecoder {
 
   @Override
   public void decodeRecord(byte[] bytes, int start, int end, RecordPayload payload) {
-    if (format != RecordFormat.JSON) {
+    if (!format.isJson()) {
       payload.setBinary(start + HEADER_BYTES, end, getReader(readSchemaId(bytes, start, end)));
     } else {
       // No JSON text starts with a zero byte.

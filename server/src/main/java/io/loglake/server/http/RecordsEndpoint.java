@@ -3,12 +3,12 @@ package io.loglake.server.http;
 import com.sun.net.httpserver.HttpExchange;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
-import io.loglake.catalog.RecordFormat;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeContext;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.ingest.produce.JsonRecords;
 import io.loglake.ingest.produce.RecordProducer;
@@ -36,7 +36,7 @@ public final class RecordsEndpoint {
 
   private final HttpAuthenticator authenticator;
   private final Catalog catalog;
-  private final BiConsumer<String, JsonRecords> sender;
+  private final BiConsumer<TableDefinition, JsonRecords> sender;
   private final MemoryPool memory;
   private final Counter acceptedRecords;
 
@@ -50,7 +50,7 @@ public final class RecordsEndpoint {
       NodeContext context,
       HttpAuthenticator authenticator,
       Catalog catalog,
-      BiConsumer<String, JsonRecords> sender,
+      BiConsumer<TableDefinition, JsonRecords> sender,
       MemoryPool memory) {
     this.authenticator = authenticator;
     this.catalog = catalog;
@@ -73,7 +73,7 @@ public final class RecordsEndpoint {
     } else {
       UserIdentity user = authenticator.authenticateUser(exchange).user();
       try {
-        int recordCount = storeRecords(exchange, resolveTopic(user, path.group(1)));
+        int recordCount = storeRecords(exchange, resolveTable(user, path.group(1)));
         HttpResponses.sendBytes(
             exchange, 200, HttpResponses.JSON_TYPE, Json.encode(Map.of("accepted", recordCount)));
       } catch (LogLakeException error) {
@@ -86,34 +86,35 @@ public final class RecordsEndpoint {
     }
   }
 
-  private String resolveTopic(UserIdentity user, String tableName) {
-    TableOptions options;
+  private TableDefinition resolveTable(UserIdentity user, String tableName) {
+    TableDefinition table;
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      options = TableOptions.parse(InsertTargets.resolveTable(snapshot, user, tableName));
+      table = InsertTargets.resolveTable(snapshot, user, tableName);
     }
+    TableOptions options = TableOptions.parse(table);
     if (!options.hasTopic()) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "Table \"%s\" has no topic: add rows with INSERT or COPY, or create it WITH (format = 'json')"
               .formatted(tableName));
     }
-    if (options.format() == RecordFormat.AVRO || options.format() == RecordFormat.PROTOBUF) {
+    if (!options.format().isJson()) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "Table \"%s\" has format = '%s': only a table with JSON records takes them over HTTP"
               .formatted(tableName, options.format()));
     }
-    return options.kafkaTopic();
+    return table;
   }
 
-  private int storeRecords(HttpExchange exchange, String topic) {
+  private int storeRecords(HttpExchange exchange, TableDefinition table) {
     try (Reservation reservation = new Reservation()) {
       reservation.addBytes(REQUEST_OVERHEAD_BYTES);
       JsonRecords records =
           RecordsBody.readRecords(
               exchange.getRequestHeaders(), exchange.getRequestBody(), reservation::addBytes);
       reservation.addBytes(RecordProducer.estimateHeapBytes(records));
-      sender.accept(topic, records);
+      sender.accept(table, records);
       acceptedRecords.increment(records.getRecordCount());
       return records.getRecordCount();
     }

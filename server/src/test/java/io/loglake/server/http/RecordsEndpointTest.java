@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Bytes;
+import io.loglake.catalog.TableOptions;
 import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
 import io.loglake.core.security.ScramVerifier;
 import io.loglake.core.storage.MemoryObjectStore;
+import io.loglake.core.table.TableDefinition;
 import io.loglake.engine.memory.MemoryPool;
 import io.loglake.ingest.produce.JsonRecords;
 import io.loglake.server.auth.Credential;
@@ -99,7 +101,8 @@ class RecordsEndpointTest {
     listener.close();
   }
 
-  private void sendRecords(String topic, JsonRecords records) {
+  private void sendRecords(TableDefinition table, JsonRecords records) {
+    String topic = TableOptions.parse(table).kafkaTopic();
     records.forEach(record -> sentRecords.add(topic + ":" + new String(record, UTF_8)));
     acknowledgement.join();
   }
