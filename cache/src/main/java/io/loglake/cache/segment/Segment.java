@@ -4,6 +4,7 @@ import io.loglake.cache.block.BlockGroup;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.block.BlockKey.Structure;
 import io.loglake.cache.column.ColumnCodec;
+import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.order.RowOrder;
 import io.loglake.cache.stored.SegmentEncoder;
@@ -46,7 +47,7 @@ public final class Segment {
   final List<DataFile> files;
   final int partIndex;
   final int partCount;
-  final long estimatedRowCount;
+  volatile long estimatedRowCount;
   final BlockGroup blocks;
   volatile @Nullable Origin origin;
 
@@ -116,6 +117,22 @@ public final class Segment {
 
   public long getEstimatedRowCount() {
     return estimatedRowCount;
+  }
+
+  /**
+   * Replaces the estimate of a stripe by {@code rowCount}. A file's metadata does not tell how its
+   * rows are distributed in time, so that estimate can be wrong by the stripe count.
+   */
+  public void correctRowCount(long rowCount) {
+    if (shard.stripeCount() > 1 && !isPartial()) {
+      estimatedRowCount = Math.max(1, rowCount);
+    }
+  }
+
+  /** Records what the first load has fixed. */
+  void setOrigin(List<List<RowRange>> fileRows, @Nullable Column clusterColumn, Runs runs) {
+    correctRowCount(runs.getRowCount());
+    origin = new Origin(fileRows, clusterColumn, runs.getTimes());
   }
 
   public List<DataFile> getFiles() {

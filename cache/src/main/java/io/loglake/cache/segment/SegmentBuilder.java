@@ -246,6 +246,8 @@ public final class SegmentBuilder {
 
   private Map<ColumnCodec, StoredField> selectStoredColumns(StoredRows rows, List<Column> missing) {
     Map<ColumnCodec, StoredField> fieldByCodec = new LinkedHashMap<>();
+    rows.fetchDictionaries(
+        missing.stream().map(this::findStoredField).filter(Objects::nonNull).toList());
     for (Column column : missing) {
       ColumnCodec codec = (ColumnCodec) getBlockKey(column);
       if (findStoredField(column) instanceof StoredField field
@@ -268,8 +270,7 @@ public final class SegmentBuilder {
           switch (structure) {
             case RUNS -> {
               Block runs = rows.buildRuns();
-              segment.origin =
-                  new Segment.Origin(List.of(rows.listFileRows()), null, new Runs(runs).getTimes());
+              segment.setOrigin(List.of(rows.listFileRows()), null, new Runs(runs));
               yield runs;
             }
             case TIMES ->
@@ -459,7 +460,7 @@ public final class SegmentBuilder {
     Runs runs;
     try (RowOrder order = RowOrder.sortRows(inputs, sourceRows, keyColumn.type(), segment.shard)) {
       Block runBlock = order.buildRuns();
-      segment.origin = new Segment.Origin(fileRows, clusterColumn, new Runs(runBlock).getTimes());
+      segment.setOrigin(fileRows, clusterColumn, new Runs(runBlock));
       insertBlock(Structure.RUNS, runBlock);
       insertBlock(Structure.TIMES, order.buildTimes());
       insertBlock(Structure.KEYS, order.buildKeys());

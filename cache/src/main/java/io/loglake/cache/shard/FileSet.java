@@ -29,8 +29,10 @@ public final class FileSet {
 
   final List<DataFile> files;
   final List<Segment> segments;
-  final long estimatedRowCount;
   final long maxTimeMillis;
+
+  /** The estimate from the metadata of the files alone. */
+  private final long fileRowCount;
 
   /** Whether new views may use this set. The shard's lock guards it. */
   boolean isPublished;
@@ -50,7 +52,7 @@ public final class FileSet {
 
   FileSet(TableCache table, Shard shard, List<DataFile> files) {
     this.files = List.copyOf(files);
-    estimatedRowCount = files.stream().mapToLong(file -> estimateRowCount(file, shard)).sum();
+    fileRowCount = files.stream().mapToLong(file -> estimateRowCount(file, shard)).sum();
     maxTimeMillis = files.stream().mapToLong(file -> file.times().maxMillis()).max().orElseThrow();
     int partCount =
         files.size() > 1
@@ -66,13 +68,7 @@ public final class FileSet {
             .mapToObj(
                 part ->
                     new Segment(
-                        table,
-                        shard,
-                        this.files,
-                        part,
-                        partCount,
-                        estimatedRowCount / partCount,
-                        null))
+                        table, shard, this.files, part, partCount, fileRowCount / partCount, null))
             .toList();
   }
 
@@ -81,7 +77,17 @@ public final class FileSet {
   }
 
   public long getEstimatedRowCount() {
-    return estimatedRowCount;
+    long rowCount = 0;
+    for (Segment segment : segments) {
+      rowCount += segment.getEstimatedRowCount();
+    }
+    return rowCount;
+  }
+
+  /** Returns the weight of the files, corrected by the row count that a load has found. */
+  long estimateWeight(TableCache table, Shard shard) {
+    long weight = files.stream().mapToLong(file -> estimateWeight(table, file, shard)).sum();
+    return Math.round((double) weight * getEstimatedRowCount() / fileRowCount);
   }
 
   public long getMaxTimeMillis() {
@@ -138,9 +144,11 @@ public final class FileSet {
     int overlap =
         Math.min(file.buckets().end(), shard.buckets().end())
             - Math.max(file.buckets().start(), shard.buckets().start());
+    long rowCount = ordinaryRowCount * overlap / file.buckets().getBucketCount() + hotRowCount;
     return 1
-        + (ordinaryRowCount * overlap / file.buckets().getBucketCount() + hotRowCount)
-            / shard.stripeCount();
+        + (shard.stripeCount() == 1
+            ? rowCount
+            : (long) (rowCount * shard.computeTimeShare(file.times())));
   }
 
   /** Returns false if most rows are known to be in files that do not support {@code search}. */
@@ -151,7 +159,7 @@ public final class FileSet {
                 .filter(file -> !search.isSupported(indexes.get(file)))
                 .mapToLong(file -> estimateRowCount(files.get(file), shard))
                 .sum()
-        < estimatedRowCount;
+        < fileRowCount;
   }
 
   /** Returns whether the bounds of all files are known to exclude the values of {@code search}. */

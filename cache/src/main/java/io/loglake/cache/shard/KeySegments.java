@@ -97,7 +97,7 @@ public final class KeySegments {
         set.segments.forEach(segment -> recordMiss(segment, columns));
         if (!pack.isEmpty()
             && (packFileCount + set.files.size() > MAX_PACK_FILE_COUNT
-                || packRowCount + set.estimatedRowCount
+                || packRowCount + set.getEstimatedRowCount()
                     > set.segments.getFirst().getTable().getSegmentRows() / PACK_DIVISOR)) {
           selected.add(selectKeys(pack, keys));
           pack = new ArrayList<>();
@@ -105,7 +105,7 @@ public final class KeySegments {
           packFileCount = 0;
         }
         pack.add(set);
-        packRowCount += set.estimatedRowCount;
+        packRowCount += set.getEstimatedRowCount();
         packFileCount += set.files.size();
       }
     }
@@ -119,7 +119,7 @@ public final class KeySegments {
   private static boolean readsWholeSegments(FileSet set, ColumnVector keys, List<Column> columns) {
     return keys.size()
             > Math.max(
-                MAX_KEY_COUNT, set.estimatedRowCount / (ROWS_PER_KEY_PAGE * set.files.size()))
+                MAX_KEY_COUNT, set.getEstimatedRowCount() / (ROWS_PER_KEY_PAGE * set.files.size()))
         || set.segments.stream().allMatch(segment -> segment.isReadyForLookup(columns))
         || isHot(set, keys);
   }

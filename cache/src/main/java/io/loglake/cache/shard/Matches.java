@@ -30,9 +30,9 @@ record Matches(List<MatchedRows> parts, List<Segment> segments, AtomicBoolean is
 
   boolean areRare(FileSet set) {
     return parts.stream().mapToInt(part -> RowRange.countRows(part.getRows())).sum()
-            <= Math.min(RARE_ROW_COUNT, set.estimatedRowCount / ROWS_PER_RARE_MATCH)
+            <= Math.min(RARE_ROW_COUNT, set.getEstimatedRowCount() / ROWS_PER_RARE_MATCH)
         || segments.getFirst().getEstimatedRowCount()
-            <= Math.max(RARE_PAGE_COUNT * PAGE_ROWS, set.estimatedRowCount / RARE_PAGE_COUNT);
+            <= Math.max(RARE_PAGE_COUNT * PAGE_ROWS, set.getEstimatedRowCount() / RARE_PAGE_COUNT);
   }
 
   int getRangeCount() {
@@ -44,7 +44,7 @@ record Matches(List<MatchedRows> parts, List<Segment> segments, AtomicBoolean is
     // The time and the heap of a load follow the pages that it decodes.
     long decodedRowCount =
         Math.min(
-            set.estimatedRowCount,
+            set.getEstimatedRowCount(),
             PAGE_ROWS
                 * nonEmpty.stream()
                     .mapToLong(

@@ -200,7 +200,11 @@ public final class ShardCache {
     ViewKey key = new ViewKey(snapshot.getVersion(), allowsReplacedFiles);
     ShardView view = views.get(key);
     if (view == null) {
-      view = createView(key, snapshot.findFiles(shard.buckets(), TimeRange.ALL));
+      List<DataFile> files = snapshot.findFiles(shard.buckets(), TimeRange.ALL);
+      view =
+          createView(
+              key,
+              shard.stripeCount() == 1 ? files : files.stream().filter(this::overlaps).toList());
     }
     view.setLastUseMillis(table.getClock().millis());
     return view;
@@ -511,7 +515,8 @@ public final class ShardCache {
   }
 
   private boolean overlaps(DataFile file) {
-    return file.buckets().overlaps(shard.buckets());
+    return file.buckets().overlaps(shard.buckets())
+        && (shard.stripeCount() == 1 || shard.overlapsTimes(file.times()));
   }
 
   private static Map<String, DataFile> indexFiles(Collection<DataFile> files) {

@@ -108,7 +108,7 @@ public final class ShardMaintenance {
           return;
         }
         runThrottled(
-            set.estimatedRowCount,
+            set.getEstimatedRowCount(),
             () -> {
               set.segments.forEach(segment -> warmSegment(segment, OWNED_SCORE));
               buildIndexesInUse(findCachedSources(set, replacedSets), set);
@@ -175,12 +175,12 @@ public final class ShardMaintenance {
   }
 
   private static long countRows(List<FileSet> sets) {
-    return sets.stream().mapToLong(set -> set.estimatedRowCount).sum();
+    return sets.stream().mapToLong(set -> set.getEstimatedRowCount()).sum();
   }
 
   /** Queries build the indexes of a small or fresh set, which is soon replaced again. */
   private static boolean isIndexedInBackground(FileSet set) {
-    return !set.isFresh() && set.estimatedRowCount >= SegmentLoader.SMALL_SEGMENT_ROWS;
+    return !set.isFresh() && set.getEstimatedRowCount() >= SegmentLoader.SMALL_SEGMENT_ROWS;
   }
 
   private void buildIndexesInUse(List<FileSet> replacedSets, FileSet newSet) {
@@ -306,9 +306,9 @@ public final class ShardMaintenance {
       if (!table.getBlocks().hasFreeMemory() || (wasWarm && !tryAcquireBudget(List.of(set)))) {
         break;
       }
-      runThrottled(set.estimatedRowCount, () -> prefetchIndexes(set));
+      runThrottled(set.getEstimatedRowCount(), () -> prefetchIndexes(set));
       set.hasPrefetchedIndexes = true;
-      indexedRowCount += set.estimatedRowCount;
+      indexedRowCount += set.getEstimatedRowCount();
     }
     return true;
   }
@@ -415,13 +415,11 @@ public final class ShardMaintenance {
         if (set.isFresh() != isFresh
             || set.segments.size() > 1
             || isKeptStored(set)
+            || isLargeAndFresh(set)
             || !set.segments.getFirst().hasStructure()) {
           continue;
         }
-        long weight =
-            set.files.stream()
-                .mapToLong(file -> FileSet.estimateWeight(table, file, shard.shard))
-                .sum();
+        long weight = set.estimateWeight(table, shard.shard);
         if (weight > Math.max(MIN_SEGMENT_ROWS, MERGE_RATIO * inputWeight)
             || inputWeight + weight > table.getSegmentRows()
             || (!inputs.isEmpty()
@@ -449,9 +447,17 @@ public final class ShardMaintenance {
         && !table.isRecent(set.maxTimeMillis);
   }
 
+  /** A merge would copy the many fresh rows of a hot key again and again within a minute. */
+  private boolean isLargeAndFresh(FileSet set) {
+    return set.isFresh()
+        && shard.shard.buckets().getBucketCount() == 1
+        && set.getEstimatedRowCount() >= SegmentLoader.SMALL_SEGMENT_ROWS;
+  }
+
   private void mergeSets(List<FileSet> inputs) {
     FileSet merged = shard.getFileSet(inputs.stream().flatMap(set -> set.files.stream()).toList());
     Segment segment = merged.segments.getFirst();
+    segment.correctRowCount(countRows(inputs));
     DictionaryLease dictionaries = table.leaseDictionaries();
     ReadContext context = new BackgroundReadContext(dictionaries);
     List<SegmentReader> readers =

@@ -250,9 +250,10 @@ public final class ShardView {
       if (segment.getTimes().overlaps(times)
           && !segment.getBlocks().contains(blockKey)
           && (segment.isPartial() || !columns.isEmpty())) {
-        // In a full cache, blocks that are read ahead would be evicted before their use.
+        // In a full cache, old or evicted blocks would be evicted again before their use.
         boolean isKept =
             segment.isPartial()
+                || (segment.isRecent() && segment.getOrigin() == null)
                 || segment.getBlocks().isInSharedScan()
                 || segment.getTable().getBlocks().hasFreeMemory();
         if (isKept

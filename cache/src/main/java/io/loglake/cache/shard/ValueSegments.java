@@ -203,7 +203,7 @@ public final class ValueSegments {
             && !isIdSearch
             && !SearchCosts.isPartitionColumn(set.segments.getFirst().getTable(), key.column)
             && !columnsInUse.get().contains(key.column)
-            && set.estimatedRowCount >= SegmentLoader.SMALL_SEGMENT_ROWS
+            && set.getEstimatedRowCount() >= SegmentLoader.SMALL_SEGMENT_ROWS
             && set.getSearches(key.column).tryStartTrial();
     if (filteredRows == null && !isTrial && !isIdSearch && !set.mayBeSearched(search, scan.shard)) {
       return () -> null;
@@ -217,7 +217,7 @@ public final class ValueSegments {
     return () -> {
       List<MatchedRows> candidates = scan.context.await(request);
       if (!isIdSearch
-          && set.estimatedRowCount >= SegmentLoader.SMALL_SEGMENT_ROWS
+          && set.getEstimatedRowCount() >= SegmentLoader.SMALL_SEGMENT_ROWS
           && set.mayBeSearched(search, scan.shard)
           && set.secondaryIndexes.stream().anyMatch(search::isIdSearch)) {
         idFieldIds.add(key.column.fieldId());
@@ -228,7 +228,8 @@ public final class ValueSegments {
               ? ROWS_PER_MATCH
               : ROWS_PER_TRIAL_MATCH;
       Matches matches =
-          verifyCandidates(key, search, candidates, set.estimatedRowCount / rowsPerMatch, scan);
+          verifyCandidates(
+              key, search, candidates, set.getEstimatedRowCount() / rowsPerMatch, scan);
       set.getSearches(key.column).recordOutcome(matches != null && matches.areRare(set));
       return matches;
     };

@@ -105,6 +105,12 @@ final class Section {
     return position < 0 ? null : index.columns().get(position);
   }
 
+  /** Reads the dictionaries of {@code columns} in one request, for {@link SectionDictionary}. */
+  List<byte[]> readDictionaries(List<StoredColumn> columns, ReadPriority priority) {
+    return Futures.await(
+        reader.readRanges(columns.stream().map(StoredColumn::dictionary).toList(), priority));
+  }
+
   ColumnVector readDictionary(StoredColumn column, boolean isText, ReadPriority priority) {
     return SectionDictionary.decodeBlock(path, readRange(column.dictionary(), priority), isText);
   }

@@ -42,6 +42,8 @@ public final class StoredRows implements AutoCloseable {
   private final VectorSliceInput input;
   private final Map<StoredField, SelectedColumn> columnByField = new HashMap<>();
 
+  private final Map<StoredField, byte[]> dictionaryByField = new HashMap<>();
+
   /** Has only the slices that are not whole. */
   private final Map<Integer, SlicePieces> piecesBySlice = new HashMap<>();
 
@@ -60,6 +62,27 @@ public final class StoredRows implements AutoCloseable {
     this.priority = priority;
     index = section.getIndex();
     input = new VectorSliceInput(section.getPath());
+  }
+
+  /** Saves {@link #trySelectColumn} a request for each of {@code fields}. */
+  public void fetchDictionaries(List<StoredField> fields) {
+    List<StoredField> missing =
+        section.getFields().stream()
+            .filter(
+                field -> fields.contains(field) && !section.getTranslations().containsKey(field))
+            .filter(field -> Objects.requireNonNull(section.findColumn(field)).hasDictionary())
+            .toList();
+    if (missing.size() > 1) {
+      List<byte[]> blocks =
+          section.readDictionaries(
+              missing.stream()
+                  .map(field -> Objects.requireNonNull(section.findColumn(field)))
+                  .toList(),
+              priority);
+      for (int position = 0; position < missing.size(); position++) {
+        dictionaryByField.put(missing.get(position), blocks.get(position));
+      }
+    }
   }
 
   /**
@@ -221,7 +244,9 @@ public final class StoredRows implements AutoCloseable {
     }
     Translation translation =
         Translation.tryCreate(
-            section.readDictionary(stored, isText, priority),
+            dictionaryByField.remove(field) instanceof byte[] block
+                ? SectionDictionary.decodeBlock(section.getPath(), block, isText)
+                : section.readDictionary(stored, isText, priority),
             index.slices().getLast().rows().end(),
             stored.valueCount(),
             dictionary);

@@ -29,4 +29,14 @@ public record Shard(BucketRange buckets, int stripeIndex, int stripeCount) {
     long last = Math.floorDiv(times.maxMillis(), STRIPE_MILLIS);
     return Math.floorMod(stripeIndex - first, stripeCount) <= last - first;
   }
+
+  /** Returns the share of the stripe intervals of {@code times} that belong to this shard. */
+  public double computeTimeShare(TimeRange times) {
+    long first = Math.floorDiv(times.minMillis(), STRIPE_MILLIS);
+    long last = Math.floorDiv(times.maxMillis(), STRIPE_MILLIS);
+    long ownCount =
+        Math.floorDiv(last - stripeIndex, stripeCount)
+            - Math.floorDiv(first - 1 - stripeIndex, stripeCount);
+    return (double) ownCount / Math.max(1, last - first + 1);
+  }
 }
