@@ -1,5 +1,7 @@
 package io.loglake.bench.querynode;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.loglake.bench.common.ProfileTables;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.Checkpoint;
@@ -22,11 +24,11 @@ import io.loglake.rpc.NettyRpcServer;
 import io.loglake.rpc.RelayingRpcClient;
 import io.loglake.rpc.RpcOptions;
 import io.loglake.rpc.Tls;
-import io.loglake.server.config.ResourcePlan;
 import io.loglake.sql.SqlService;
 import io.loglake.sql.SqlSession;
 import io.loglake.workload.profile.TableProfile;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -51,12 +53,13 @@ final class NodeCluster implements AutoCloseable {
   private final long tableId;
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final QueryService coordinator;
-  private final List<DataFile> level0Files = new ArrayList<>();
+  private final ListMultimap<String, DataFile> entriesByName = ArrayListMultimap.create();
+  private final MeterRegistry workerMeters = new SimpleMeterRegistry();
   private long nextOffset;
   private volatile int nextCheckpoint;
 
   NodeCluster(
-      NodeTable table, NodeFiles files, Path directory, ResourcePlan resources, Settings settings) {
+      NodeTable table, NodeFiles files, Path directory, long offHeapBytes, Settings settings) {
     this.table = table;
     this.files = files;
     tableId =
@@ -85,9 +88,9 @@ final class NodeCluster implements AutoCloseable {
                 settings,
                 CORE_COUNT,
                 Runtime.getRuntime().maxMemory(),
-                resources.getOffHeapBytes(Role.QUERY),
+                offHeapBytes,
                 clock,
-                new CompositeMeterRegistry());
+                nodeId.equals(WORKER_ID) ? workerMeters : new SimpleMeterRegistry());
     startNode(createContext.apply(WORKER_ID));
     coordinator = startNode(createContext.apply("coordinator"));
   }
@@ -155,28 +158,36 @@ final class NodeCluster implements AutoCloseable {
     }
   }
 
-  /** Commits the next checkpoint, and the level-0 merge that ends with it, if any. */
+  /** Returns the value of a gauge or a counter of the measured node. */
+  double readMeter(String name) {
+    return workerMeters.get(name).meter().measure().iterator().next().getValue();
+  }
+
+  /** Commits the next checkpoint, and the merges that end with it. */
   void commitCheckpoint() {
     int checkpoint = nextCheckpoint;
-    List<DataFile> addedFiles = publishFiles(List.of(table.planCheckpoint(checkpoint)));
-    commitFiles(addedFiles);
-    level0Files.addAll(addedFiles);
+    commitFiles(publishFiles(List.of(table.planCheckpoint(checkpoint))));
     nextCheckpoint = checkpoint + 1;
-    int start = checkpoint + 1 - NodeTable.MERGE_DELAY_CHECKPOINTS - NodeTable.LEVEL_1_CHECKPOINTS;
-    if (start >= 0 && start % NodeTable.LEVEL_1_CHECKPOINTS == 0) {
-      List<DataFile> inputs = level0Files.subList(0, NodeTable.LEVEL_1_CHECKPOINTS);
+    for (NodeTable.Merge merge : table.planMerges(checkpoint)) {
       requireCommitted(
           catalog.replaceFiles(
               tableId,
               TableChange.Operation.COMPACT,
-              List.copyOf(inputs),
-              publishFiles(table.planLevel1Files(start))));
-      inputs.clear();
+              merge.inputs().stream()
+                  .flatMap(file -> entriesByName.removeAll(file.name()).stream())
+                  .toList(),
+              publishFiles(merge.outputs())));
     }
   }
 
   private List<DataFile> publishFiles(List<NodeTable.PlannedFile> plannedFiles) {
-    return files.publishFiles(plannedFiles, () -> catalog.allocateFilePath(tableId));
+    List<DataFile> entries = new ArrayList<>();
+    for (NodeTable.PlannedFile file : plannedFiles) {
+      entriesByName.putAll(
+          file.name(), files.publishFiles(List.of(file), () -> catalog.allocateFilePath(tableId)));
+      entries.addAll(entriesByName.get(file.name()));
+    }
+    return entries;
   }
 
   private void commitFiles(List<DataFile> addedFiles) {

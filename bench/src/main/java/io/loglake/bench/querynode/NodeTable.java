@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The rows of one query node of the full-size peak, in the files that ingest and compaction leave.
@@ -33,6 +35,13 @@ final class NodeTable {
   static final int MERGE_DELAY_CHECKPOINTS = 15;
 
   private static final int LEVEL_2_CHECKPOINTS = 32 * LEVEL_1_CHECKPOINTS;
+
+  /** The first checkpoint whose rows are at level 1 at the start. */
+  private static final int LEVEL_1_START = -LEVEL_2_CHECKPOINTS / 2;
+
+  /** The time between the level-1 merges of two shards. */
+  private static final int TURN_CHECKPOINTS = 3 * LEVEL_1_CHECKPOINTS;
+
   private static final int WRITER_COUNT = 9;
   private static final int SHARD_COUNT = 10;
   private static final double TABLE_SHARE = SHARD_COUNT / 2048.0;
@@ -56,6 +65,8 @@ final class NodeTable {
    * serve as offsets, so that a merge keeps the row checksum.
    */
   record PlannedFile(String name, int level, Consumer<EventChunk> rows) {}
+
+  record Merge(List<PlannedFile> inputs, List<PlannedFile> outputs) {}
 
   /** {@code scale} multiplies the rows and the users. */
   NodeTable(double scale) {
@@ -119,28 +130,56 @@ final class NodeTable {
     List<PlannedFile> files = planHistory();
     for (int checkpoint = 0; checkpoint < checkpointCount; checkpoint++) {
       files.add(planCheckpoint(checkpoint));
-      if (checkpoint % LEVEL_1_CHECKPOINTS == 0) {
-        files.addAll(planLevel1Files(checkpoint));
-      }
+      planMerges(checkpoint).forEach(merge -> files.addAll(merge.outputs));
     }
     return files;
+  }
+
+  /**
+   * Returns the merges that commit after {@code checkpoint}. The shards take turns to merge their
+   * level-1 files, each once.
+   */
+  List<Merge> planMerges(int checkpoint) {
+    int end = checkpoint + 1 - MERGE_DELAY_CHECKPOINTS;
+    if (end <= 0 || end % LEVEL_1_CHECKPOINTS != 0) {
+      return List.of();
+    }
+    int start = end - LEVEL_1_CHECKPOINTS;
+    List<Merge> merges = new ArrayList<>();
+    merges.add(
+        new Merge(
+            IntStream.range(start, end).mapToObj(this::planCheckpoint).toList(),
+            planLevel1Files(start)));
+    int turn = end / TURN_CHECKPOINTS;
+    if (end % TURN_CHECKPOINTS == LEVEL_1_CHECKPOINTS && turn < SHARD_COUNT) {
+      BucketRange buckets = listOrdinaryBuckets().get(turn);
+      merges.add(
+          new Merge(
+              IntStream.iterate(
+                      LEVEL_1_START, first -> first < end, first -> first + LEVEL_1_CHECKPOINTS)
+                  .mapToObj(first -> planLevel1File(first, buckets))
+                  .toList(),
+              List.of(planFile(2, LEVEL_1_START, end, buckets, false))));
+    }
+    return merges;
+  }
+
+  private List<BucketRange> listOrdinaryBuckets() {
+    return shards.stream().filter(shard -> !shard.equals(stripe)).map(Shard::buckets).toList();
   }
 
   /** Returns the files before checkpoint 0, which comes halfway between two level-1 merges. */
   List<PlannedFile> planHistory() {
     List<PlannedFile> files = new ArrayList<>();
-    int level1Start = -LEVEL_2_CHECKPOINTS / 2;
-    for (int start = level1Start; start < 0; start += LEVEL_1_CHECKPOINTS) {
+    for (int start = LEVEL_1_START; start < 0; start += LEVEL_1_CHECKPOINTS) {
       files.addAll(planLevel1Files(start));
     }
     int firstCheckpoint = (int) (-HISTORY_MILLIS / 1000);
-    for (int end = level1Start; end > firstCheckpoint; end -= LEVEL_2_CHECKPOINTS) {
+    for (int end = LEVEL_1_START; end > firstCheckpoint; end -= LEVEL_2_CHECKPOINTS) {
       int start = Math.max(firstCheckpoint, end - LEVEL_2_CHECKPOINTS);
       files.add(planFile(2, start, end, BucketRange.ALL, true));
-      for (Shard shard : shards) {
-        if (!shard.equals(stripe)) {
-          files.add(planFile(2, start, end, shard.buckets(), false));
-        }
+      for (BucketRange buckets : listOrdinaryBuckets()) {
+        files.add(planFile(2, start, end, buckets, false));
       }
     }
     for (long age = STRIPE_AGE_MILLIS;
@@ -153,11 +192,16 @@ final class NodeTable {
   }
 
   /** Returns the outputs of the level-0 merge of the checkpoints from {@code start} on. */
-  List<PlannedFile> planLevel1Files(int start) {
-    int end = start + LEVEL_1_CHECKPOINTS;
-    return List.of(
-        planFile(1, start, end, BucketRange.ALL, false),
-        planFile(1, start, end, BucketRange.ALL, true));
+  private List<PlannedFile> planLevel1Files(int start) {
+    return Stream.concat(
+            listOrdinaryBuckets().stream().map(buckets -> planLevel1File(start, buckets)),
+            Stream.of(planFile(1, start, start + LEVEL_1_CHECKPOINTS, BucketRange.ALL, true)))
+        .toList();
+  }
+
+  private PlannedFile planLevel1File(int start, BucketRange buckets) {
+    PlannedFile file = planFile(1, start, start + LEVEL_1_CHECKPOINTS, buckets, false);
+    return new PlannedFile(file.name + "_to_" + buckets.end(), file.level, file.rows);
   }
 
   PlannedFile planCheckpoint(int checkpoint) {

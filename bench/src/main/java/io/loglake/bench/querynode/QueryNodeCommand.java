@@ -54,7 +54,12 @@ public final class QueryNodeCommand implements Callable<Integer> {
   private static final String CLIENT_THREAD_PREFIX = "client-";
   private static final int DIGEST_SCAN_COUNT = 200;
   private static final ResourcePlan RESOURCES =
-      new ResourcePlan(Set.of(Role.QUERY), NodeCluster.CORE_COUNT, 8L << 30);
+      new ResourcePlan(Set.of(Role.BLOB, Role.QUERY), NodeCluster.CORE_COUNT, 8L << 30);
+
+  /** The columns and required indexes of one shard at scale 1. */
+  private static final long SHARD_BYTES = 110 << 20;
+
+  private static final int TIMELINE_INTERVAL_SECONDS = 20;
 
   @Spec private @Nullable CommandSpec specification;
 
@@ -88,6 +93,13 @@ public final class QueryNodeCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Closed-loop clients. Default: ${DEFAULT-VALUE}.")
   private int clientCount = 40;
+
+  @Option(
+      names = "--standby-shards",
+      paramLabel = "N",
+      description =
+          "Withhold the memory that this many shards of other nodes take. Default: ${DEFAULT-VALUE}.")
+  private int standbyShardCount = 6;
 
   @Option(
       names = "--max-range",
@@ -126,6 +138,9 @@ public final class QueryNodeCommand implements Callable<Integer> {
     Benchmarks.requireValid(
         maxRange.toSeconds() >= 50 && maxRange.toMillis() <= NodeTable.HISTORY_MILLIS,
         "Expected 50s <= --max-range <= 10000s, got " + maxRange);
+    Benchmarks.requireValid(
+        standbyShardCount >= 0 && standbyShardCount <= 20,
+        "Expected 0 <= --standby-shards <= 20, got " + standbyShardCount);
     NodeTable table = new NodeTable(scale);
     NodeFiles files = new NodeFiles(Files.createDirectories(directory.resolve("scale-" + scale)));
     writeFiles(table, files);
@@ -133,8 +148,10 @@ public final class QueryNodeCommand implements Callable<Integer> {
       return runInNewJvm();
     }
     Path nodeDirectory = Files.createTempDirectory(directory, "nodes-");
+    long offHeapBytes =
+        RESOURCES.getOffHeapBytes(Role.QUERY) - (long) (scale * standbyShardCount * SHARD_BYTES);
     try (NodeCluster cluster =
-        new NodeCluster(table, files, nodeDirectory, RESOURCES, new Settings(settings))) {
+        new NodeCluster(table, files, nodeDirectory, offHeapBytes, new Settings(settings))) {
       measureScans(cluster, table.createDataset(NodeCluster.TABLE_NAME));
     } finally {
       MoreFiles.deleteRecursively(nodeDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -172,6 +189,8 @@ public final class QueryNodeCommand implements Callable<Integer> {
     ScanCosts costs = new ScanCosts();
     AtomicReference<Consumer<ScanClient>> scan =
         new AtomicReference<>(client -> client.runScan(fullRange, new ScanCosts()));
+    Timeline timeline =
+        new Timeline(cluster, thread -> thread.getName().startsWith(CLIENT_THREAD_PREFIX));
     AtomicBoolean isStopped = new AtomicBoolean();
     PrintWriter output = Objects.requireNonNull(specification).commandLine().getOut();
     try (ExecutorService clients =
@@ -187,15 +206,17 @@ public final class QueryNodeCommand implements Callable<Integer> {
                     try (ScanClient client = new ScanClient(cluster, generator)) {
                       while (!isStopped.get()) {
                         Objects.requireNonNull(scan.get()).accept(client);
+                        timeline.addScan();
                       }
                     }
                   }));
         }
-        commitCheckpoints(cluster, warmup);
+        commitCheckpoints(cluster, warmup, timeline);
         Benchmarks.printProgress("Measuring: pid=" + ProcessHandle.current().pid());
         scan.set(client -> client.runScan(maxRange, costs));
         ThreadTimes times = new ThreadTimes();
-        commitCheckpoints(cluster, duration);
+        commitCheckpoints(cluster, duration, timeline);
+        output.println(timeline.getTable());
         output.println(createThreadTable(times, costs.countScans()));
         output.println(costs.createTable());
       } finally {
@@ -212,11 +233,14 @@ public final class QueryNodeCommand implements Callable<Integer> {
     output.flush();
   }
 
-  private static void commitCheckpoints(NodeCluster cluster, Duration time) {
+  private static void commitCheckpoints(NodeCluster cluster, Duration time, Timeline timeline) {
     long startMillis = System.currentTimeMillis();
     for (long second = 1; second <= time.toSeconds(); second++) {
       Benchmarks.sleepUntil(startMillis + second * 1000);
       cluster.commitCheckpoint();
+      if (second % TIMELINE_INTERVAL_SECONDS == 0 || second == time.toSeconds()) {
+        timeline.finishInterval();
+      }
     }
   }
 

@@ -2,16 +2,13 @@ package io.loglake.bench.querynode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
 import io.loglake.core.type.DataType;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
-import io.loglake.server.config.ResourcePlan;
 import io.loglake.sql.SqlSession;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,10 +20,9 @@ class NodeTableTest {
     NodeFiles files = new NodeFiles(directory);
     int checkpointCount = NodeTable.LEVEL_1_CHECKPOINTS + NodeTable.MERGE_DELAY_CHECKPOINTS;
     table.planFiles(checkpointCount).forEach(files::writeIfMissing);
-    ResourcePlan resources = new ResourcePlan(Set.of(Role.QUERY), 2, 2L << 30);
 
     try (NodeCluster cluster =
-            new NodeCluster(table, files, directory, resources, Settings.DEFAULTS);
+            new NodeCluster(table, files, directory, 1L << 30, Settings.DEFAULTS);
         SqlSession session = cluster.openSession(_ -> {})) {
       long historyRowCount = cluster.countRows();
       // The catalog refuses a merge whose rows differ from those of its inputs.
