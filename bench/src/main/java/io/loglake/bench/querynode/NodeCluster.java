@@ -114,7 +114,8 @@ final class NodeCluster implements AutoCloseable {
             "",
             server.getAddress(),
             CORE_COUNT,
-            NodeInfo.State.UP,
+            // Otherwise the coordinator would load shards and take scans while the worker is cold.
+            node.nodeId().equals(WORKER_ID) ? NodeInfo.State.UP : NodeInfo.State.DRAINING,
             Map.of()));
     QueryService service =
         QueryService.start(

@@ -99,7 +99,7 @@ public final class QueryNodeCommand implements Callable<Integer> {
       paramLabel = "N",
       description =
           "Withhold the memory that this many shards of other nodes take. Default: ${DEFAULT-VALUE}.")
-  private int standbyShardCount = 6;
+  private int standbyShardCount = 10;
 
   @Option(
       names = "--max-range",
