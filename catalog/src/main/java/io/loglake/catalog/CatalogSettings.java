@@ -77,6 +77,11 @@ public final class CatalogSettings {
               "10000",
               "The number of Raft log entries between two images of the state.")
           .requirePositive();
+  public static final Setting<Boolean> FINALIZE_UPGRADE =
+      Setting.ofBoolean(
+          "catalog.finalize_upgrade",
+          "true",
+          "Whether the leader activates a release's new formats once every node runs it. Until then, nodes can return to the previous release.");
   public static final Setting<String> WITNESS_DIRECTORY = WitnessSettings.DIRECTORY;
 
   /**
@@ -101,6 +106,7 @@ public final class CatalogSettings {
           CLAIM_INTERVAL,
           INLINE_FILE_LIMIT,
           LOG_SNAPSHOT_ENTRIES,
+          FINALIZE_UPGRADE,
           WITNESS_DIRECTORY,
           TRUST_LOCAL_STATE);
 

@@ -25,6 +25,14 @@ public final class NodeRules {
                 || registered.getBlobDiskId().equals(node.getBlobDiskId())));
   }
 
+  /** Returns the ids of the {@code nodes} whose release does not support {@code clusterVersion}. */
+  public static List<String> listNodesBelowVersion(List<NodeInfo> nodes, int clusterVersion) {
+    return nodes.stream()
+        .filter(node -> node.getLatestClusterVersion() < clusterVersion)
+        .map(NodeInfo::nodeId)
+        .toList();
+  }
+
   /** Throws unless the other {@code nodes} that are up can take over the roles of {@code node}. */
   public static void checkRemovable(NodeInfo node, List<NodeInfo> nodes) {
     for (Role role : node.roles()) {

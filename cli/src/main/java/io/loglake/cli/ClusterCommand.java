@@ -2,10 +2,10 @@ package io.loglake.cli;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.core.Json;
+import io.loglake.core.cluster.ClusterVersion;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
 import io.loglake.server.config.ServerSettings;
-import io.loglake.server.http.MonitoringEndpoints;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.ClusterStatus;
 import io.loglake.server.local.LocalCluster;
@@ -178,7 +178,7 @@ final class ClusterCommand {
   /** {@code loglake cluster restart}. */
   @Command(
       name = "restart",
-      description = "Restart the nodes one at a time, so that queries go on.")
+      description = "Restart the nodes one at a time on this release, so that queries go on.")
   static final class Restart extends Subcommand {
     /** pgjdbc does not try a host again for this long after it refused a connection. */
     private static final Duration CLIENT_RECHECK_INTERVAL = Duration.ofSeconds(11);
@@ -186,7 +186,7 @@ final class ClusterCommand {
     @Override
     public void run() {
       LocalCluster cluster = new LocalCluster(directory);
-      cluster.checkRollingRestart(MonitoringEndpoints.COMPATIBILITY_VERSION);
+      cluster.checkRollingRestart(ClusterVersion.getActive());
       boolean hasRestartedQueryNode = false;
       ClusterStatus status = cluster.getStatus();
       for (List<String> nodeIds : cluster.getRestartGroups()) {

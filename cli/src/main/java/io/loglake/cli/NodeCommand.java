@@ -37,12 +37,13 @@ final class NodeCommand {
                 roles.toLowerCase(Locale.ROOT),
                 node.state().name().toLowerCase(Locale.ROOT),
                 node.zone(),
-                node.rpcAddress()));
+                node.rpcAddress(),
+                node.findReleaseNumber()));
       }
       ResultPrinter.printTable(
           command.commandLine().getOut(),
-          List.of("node", "roles", "state", "zone", "address"),
-          new boolean[5],
+          List.of("node", "roles", "state", "zone", "address", "version"),
+          new boolean[6],
           rows);
     }
   }

@@ -8,12 +8,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
+import io.loglake.core.cluster.ClusterVersion;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.NodeSettings;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.TimeRange;
 import io.loglake.server.ClusterConnection;
-import io.loglake.server.http.MonitoringEndpoints;
 import io.loglake.server.local.ClusterOptions;
 import io.loglake.server.local.ClusterStatus;
 import io.loglake.server.local.SqlConnections;
@@ -184,10 +184,7 @@ class ClusterOperationsTest {
   @Test
   void refusesRollingRestartToAnIncompatibleVersion() {
     assertThatThrownBy(
-            () ->
-                cluster
-                    .getLocalCluster()
-                    .checkRollingRestart(MonitoringEndpoints.COMPATIBILITY_VERSION + 1))
+            () -> cluster.getLocalCluster().checkRollingRestart(ClusterVersion.getLatest() + 1))
         .hasMessageContainingAll("catalog-1", "loglake cluster stop", "loglake cluster start");
   }
 
@@ -199,7 +196,7 @@ class ClusterOperationsTest {
                     .getLocalCluster()
                     .start(
                         ClusterOptions.DEFAULTS.withNodeCount(Role.QUERY, 3),
-                        MonitoringEndpoints.COMPATIBILITY_VERSION + 1))
+                        ClusterVersion.getLatest() + 1))
         .hasMessageContaining("loglake cluster stop");
     cluster.getLocalCluster().stopNodes(List.of("writer-1"));
     try {
@@ -207,8 +204,7 @@ class ClusterOperationsTest {
               () ->
                   cluster
                       .getLocalCluster()
-                      .start(
-                          ClusterOptions.DEFAULTS, MonitoringEndpoints.COMPATIBILITY_VERSION + 1))
+                      .start(ClusterOptions.DEFAULTS, ClusterVersion.getLatest() + 1))
           .hasMessageContainingAll("catalog-1", "loglake cluster stop");
     } finally {
       cluster.getLocalCluster().start(ClusterOptions.DEFAULTS);

@@ -21,12 +21,6 @@ public record RpcOptions(
     int threadCount,
     Duration silenceTimeout,
     MeterRegistry meterRegistry) {
-  /**
-   * Increases with each release that a rolling restart cannot upgrade to. Programs of different
-   * versions refuse each other's connections.
-   */
-  public static final int COMPATIBILITY_VERSION = 5;
-
   public static final Setting<Duration> SILENCE_TIMEOUT =
       Setting.ofDuration(
               "rpc.silence_timeout",

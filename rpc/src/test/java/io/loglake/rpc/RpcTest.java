@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.ClusterVersion;
 import io.loglake.core.config.Settings;
 import io.loglake.testing.TestCertificates;
 import io.netty.buffer.ByteBuf;
@@ -187,6 +188,25 @@ class RpcTest {
     assertThat(channel.<ByteBuf>readOutbound().readInt())
         .as("the greeting, which an earlier version compares with its own")
         .isNotEqualTo(0x4c4c5201);
+  }
+
+  @Test
+  void acceptsPeerOfTheNextReleaseUntilItsVersionIsActive() {
+    int version = ClusterVersion.getLatest();
+    var channel = new EmbeddedChannel(new Handshake("secret", false));
+    ByteBuf greeting = channel.readOutbound();
+
+    // The greeting may arrive in parts.
+    ByteBuf peerGreeting = greeting.copy().setInt(4, version).setInt(8, version + 1);
+    channel.writeInbound(peerGreeting.readBytes(6));
+    channel.writeInbound(peerGreeting);
+    assertThat(channel.<ByteBuf>readOutbound().readableBytes()).as("the proof").isEqualTo(32);
+
+    assertThatThrownBy(
+            () ->
+                new EmbeddedChannel(new Handshake("secret", false))
+                    .writeInbound(greeting.setInt(4, version + 1).setInt(8, version + 1)))
+        .hasMessageContainingAll("cannot be mixed", "peerVersion=" + (version + 1));
   }
 
   @Test

@@ -15,6 +15,8 @@ import io.loglake.compaction.PeerClocks;
 import io.loglake.compaction.RowWriter;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.Release;
+import io.loglake.core.cluster.ClusterVersion;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
@@ -61,6 +63,7 @@ import io.loglake.sql.UserAccount;
 import io.loglake.sql.UserIdentity;
 import io.loglake.sql.querylog.QueryLog;
 import io.loglake.writer.WriterService;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -146,13 +149,15 @@ public final class Node implements AutoCloseable {
   /** Starts the services and returns when they serve. Waits for the catalog as long as it takes. */
   public void start() {
     LOG.info(
-        "Starting: roles={}, cores={}, memoryMiB={}, heapMiB={}, dataDirectory={}",
+        "Starting: release={}, roles={}, cores={}, memoryMiB={}, heapMiB={}, dataDirectory={}",
+        Release.NUMBER,
         new TreeSet<>(roles),
         resources.coreCount(),
         resources.memoryBytes() >> 20,
         Runtime.getRuntime().maxMemory() >> 20,
         dataDirectory);
     lockDataDirectory();
+    loadClusterVersion();
     registerProcessMetrics();
     NodeContext processContext =
         new NodeContext(
@@ -263,7 +268,25 @@ public final class Node implements AutoCloseable {
     LOG.info("Ready: rpcAddress={}", rpcServer.getAddress());
   }
 
+  /** Throws if the data directory is of a newer release. */
+  private void loadClusterVersion() {
+    var versionFiles = new ClusterVersionFiles(dataDirectory);
+    ClusterVersion.activateVersion(versionFiles.readVersion());
+    ClusterVersion.setActivationListener(
+        version -> {
+          try {
+            versionFiles.writeVersion(version);
+            ClusterVersion.checkSupported(version);
+          } catch (LogLakeException failure) {
+            // A catalog member must neither apply a later log entry nor store its state at
+            // shutdown.
+            NodeProcess.haltProcess(failure);
+          }
+        });
+  }
+
   private void registerProcessMetrics() {
+    Gauge.builder("loglake.cluster.version", ClusterVersion::getActive).register(meterRegistry);
     List.of(
             new JvmMemoryMetrics(),
             new JvmGcMetrics(),
@@ -438,6 +461,8 @@ public final class Node implements AutoCloseable {
 
   private NodeInfo createNodeInfo(String rpcAddress, @Nullable BlobDisk blobDisk) {
     Map<String, String> attributes = new HashMap<>();
+    attributes.put(NodeInfo.RELEASE_NUMBER, Release.NUMBER);
+    attributes.put(NodeInfo.LATEST_CLUSTER_VERSION, Integer.toString(ClusterVersion.getLatest()));
     for (var port : List.of(ServerSettings.SQL_PORT, ServerSettings.HTTP_PORT)) {
       attributes.put(port.key(), settings.get(port).toString());
     }

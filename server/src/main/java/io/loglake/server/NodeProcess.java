@@ -73,6 +73,13 @@ public final class NodeProcess {
     Uninterruptibles.awaitUninterruptibly(new CountDownLatch(1));
   }
 
+  /** Ends the process as a crash would, without closing its services. */
+  static void haltProcess(LogLakeException failure) {
+    LOG.error("The node exits: {}", failure.getMessage());
+    System.err.println(FAILURE_PREFIX + failure.getMessage());
+    Runtime.getRuntime().halt(1);
+  }
+
   /**
    * After an error such as a class that cannot load, only a restart brings the thread's work back.
    */

@@ -3,6 +3,7 @@ package io.loglake.sql;
 import static io.loglake.sql.SystemSchema.createRow;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.core.cluster.ClusterVersion;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
@@ -124,7 +125,8 @@ final class SystemTables {
     defineQueryTable("queries", sessions, Integer.MAX_VALUE);
     schema.defineTable(
         "nodes",
-        "node_id text, role text, zone text, state text, address text, core_count int4",
+        "node_id text, role text, zone text, state text, address text, core_count int4, version text,"
+            + " supported_cluster_version int4, active_cluster_version int4",
         Dependency.NONE,
         _ ->
             catalog.getNodes().stream()
@@ -140,7 +142,10 @@ final class SystemTables {
                                         node.zone(),
                                         node.state(),
                                         node.rpcAddress(),
-                                        node.coreCount()))));
+                                        node.coreCount(),
+                                        node.findReleaseNumber(),
+                                        node.getLatestClusterVersion(),
+                                        ClusterVersion.getActive()))));
     schema.defineTable(
         "users",
         "user_name text, role text, query_limit int4, time_limit_ms int8, memory_limit_bytes int8",

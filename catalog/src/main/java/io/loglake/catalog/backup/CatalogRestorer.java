@@ -16,6 +16,7 @@ import io.loglake.catalog.state.Suspension;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.ClusterVersion;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.storage.ObjectStore;
@@ -203,6 +204,8 @@ public final class CatalogRestorer {
   private CatalogState.Image readImage(Optional<String> path, RestoreOptions options) {
     CatalogState.Image image =
         path.map(backups::readBackup).orElseGet(() -> state.createImage(false));
+    ClusterVersion.checkSupported(image.getClusterVersion());
+    state.checkBackupVersion(image);
     if (options.backupPath() == null && path.isPresent()) {
       CatalogBackups.checkDiskIds(path.get(), image);
     }

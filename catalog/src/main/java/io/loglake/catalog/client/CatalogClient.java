@@ -32,6 +32,7 @@ import io.loglake.catalog.state.SnapshotState;
 import io.loglake.catalog.state.Suspension;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.ClusterVersion;
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
@@ -355,7 +356,8 @@ public final class CatalogClient extends AbstractCatalog implements AutoCloseabl
                 state.getPosition(),
                 nodeId,
                 self == null ? null : Nodes.withState(self, NodeInfo.State.DOWN),
-                OpenSnapshots.Usage.NONE),
+                OpenSnapshots.Usage.NONE,
+                ClusterVersion.getLatest()),
             heartbeatInterval,
             Update.class);
       } catch (LogLakeException exception) {

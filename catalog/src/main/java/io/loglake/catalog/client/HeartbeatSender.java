@@ -7,6 +7,7 @@ import io.loglake.catalog.protocol.MemberRouter;
 import io.loglake.catalog.state.CatalogState;
 import io.loglake.catalog.state.Nodes;
 import io.loglake.catalog.state.OpenSnapshots;
+import io.loglake.core.cluster.ClusterVersion;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.rpc.RpcMethod;
@@ -96,7 +97,8 @@ final class HeartbeatSender {
   }
 
   private Heartbeat createHeartbeat() {
-    return new Heartbeat(state.getPosition(), nodeId, self, openSnapshots.getUsage());
+    return new Heartbeat(
+        state.getPosition(), nodeId, self, openSnapshots.getUsage(), ClusterVersion.getLatest());
   }
 
   void sendHeartbeatBatch(List<Heartbeat> heartbeats) {

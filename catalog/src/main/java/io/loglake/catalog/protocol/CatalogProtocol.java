@@ -73,9 +73,16 @@ public final class CatalogProtocol {
 
   public record SubmitReply(CommandResult result, Update update) {}
 
-  /** {@code node} is null for a tool, and DOWN for a node that shuts down. */
+  /**
+   * @param node null for a tool, and DOWN for a node that shuts down
+   * @param latestVersion the highest cluster version that the sender supports
+   */
   public record Heartbeat(
-      Position position, String nodeId, @Nullable NodeInfo node, OpenSnapshots.Usage usage) {}
+      Position position,
+      String nodeId,
+      @Nullable NodeInfo node,
+      OpenSnapshots.Usage usage,
+      int latestVersion) {}
 
   /** {@code position} is the relay's. */
   public record HeartbeatBatch(Position position, List<Heartbeat> heartbeats) {}

@@ -16,6 +16,7 @@ import io.loglake.catalog.state.Suspension;
 import io.loglake.catalog.state.TableState;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.ClusterVersion;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.config.Settings;
@@ -58,6 +59,7 @@ final class Leadership {
   private final long claimIntervalMillis;
   private final StoreOwnership ownership;
   private final NodeTracker nodeTracker;
+  private final VersionActivator versionActivator;
   private final GarbageCollector collector;
   private final ManifestWriter manifestWriter;
   private final CatalogBackups backups;
@@ -99,6 +101,14 @@ final class Leadership {
             startCatalogTimeMillis,
             settings.get(CatalogSettings.NODE_TIMEOUT).toMillis(),
             Math.min(retentionMillis, MAX_USAGE_TIMEOUT.toMillis()));
+    // The process can be ahead of a catalog that was emptied, and already writes that version.
+    this.versionActivator =
+        new VersionActivator(
+            settings.get(CatalogSettings.FINALIZE_UPGRADE)
+                ? ClusterVersion.getLatest()
+                : ClusterVersion.getActive(),
+            startCatalogTimeMillis,
+            settings.get(CatalogSettings.NODE_TIMEOUT).toMillis());
     this.claimIntervalMillis = settings.get(CatalogSettings.CLAIM_INTERVAL).toMillis();
     this.ownership = new StoreOwnership(stateMachine, objectStore, submitter, new SecureRandom());
     this.collector = new GarbageCollector(state, objectStore, submitter, ownership);
@@ -120,11 +130,13 @@ final class Leadership {
   }
 
   void recordHeartbeat(CatalogProtocol.Heartbeat heartbeat) {
+    versionActivator.recordHeartbeat(heartbeat, getCatalogTimeMillis());
     nodeTracker.recordHeartbeat(
         heartbeat.nodeId(), heartbeat.node(), heartbeat.usage(), getCatalogTimeMillis());
   }
 
   void recordRelayedHeartbeat(CatalogProtocol.Heartbeat heartbeat) {
+    versionActivator.recordHeartbeat(heartbeat, getCatalogTimeMillis());
     nodeTracker.recordRelayedHeartbeat(
         heartbeat.nodeId(), heartbeat.node(), heartbeat.usage(), getCatalogTimeMillis());
   }
@@ -144,6 +156,7 @@ final class Leadership {
               new Command.AdvanceHeader(header.catalogId(), 0, 0, header.uploadEpoch() + 1, 0));
     }
     epochCheckMillis = nowMillis;
+    var _ = versionActivator.findActivation(state, nowMillis).map(submitter);
   }
 
   /** A suspension that a successful check can end is checked at every call. */

@@ -1,12 +1,15 @@
 package io.loglake.catalog.state;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.loglake.catalog.Catalog.Property;
 import io.loglake.catalog.Catalog.SnapshotSummary;
 import io.loglake.catalog.Incarnation;
+import io.loglake.catalog.NodeRules;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.ClusterVersion;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
@@ -21,6 +24,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import org.slf4j.Logger;
@@ -43,6 +47,7 @@ public final class CatalogState {
   private TreePMap<String, Property> properties = TreePMap.empty();
   private volatile CatalogView view = new CatalogView(SnapshotState.EMPTY, properties);
   private volatile TreePMap<String, FinalPositions> finalPositions = TreePMap.empty();
+  private IntConsumer versionActivator = ClusterVersion::activateVersion;
   private boolean hasPendingProperties;
   private volatile Map<String, NodeInfo> nodesById = Map.of();
   private volatile List<NodeInfo> nodes = List.of();
@@ -114,7 +119,11 @@ public final class CatalogState {
       List<Delta.Commit> commits,
       List<NodeInfo> nodes,
       Map<String, Property> properties,
-      @Nullable Map<String, FinalPositions> finalPositions) {}
+      @Nullable Map<String, FinalPositions> finalPositions) {
+    public int getClusterVersion() {
+      return parseClusterVersion(properties.get(ClusterVersion.PROPERTY_KEY));
+    }
+  }
 
   /** A consistent copy of the header and of all stored snapshots, oldest first. */
   public record History(Header header, List<SnapshotState> snapshots) {}
@@ -143,6 +152,9 @@ public final class CatalogState {
       }
       case Delta.PropertyChange change -> {
         if (change.value() instanceof String value) {
+          if (change.key().equals(ClusterVersion.PROPERTY_KEY)) {
+            versionActivator.accept(Integer.parseInt(value));
+          }
           properties = properties.plus(change.key(), new Property(sequence, value));
         } else {
           properties = properties.minus(change.key());
@@ -196,6 +208,7 @@ public final class CatalogState {
   }
 
   public synchronized void loadImage(Image image) {
+    versionActivator.accept(image.getClusterVersion());
     removedProperties.resetHistory(image.sequence());
     SnapshotState previous = view.snapshot();
     SnapshotState snapshot = SnapshotState.fromImage(image.baseSnapshot(), manifestStore);
@@ -295,6 +308,20 @@ public final class CatalogState {
     return view.properties().get(key);
   }
 
+  public int getClusterVersion() {
+    return parseClusterVersion(findProperty(ClusterVersion.PROPERTY_KEY));
+  }
+
+  private static int parseClusterVersion(@Nullable Property property) {
+    return property == null ? ClusterVersion.FIRST : Integer.parseInt(property.value());
+  }
+
+  /** Replaces the process-wide activation, so that a test can use versions above the build's. */
+  @VisibleForTesting
+  public synchronized void setVersionActivator(IntConsumer activator) {
+    versionActivator = activator;
+  }
+
   CatalogView getView() {
     return view;
   }
@@ -373,6 +400,18 @@ public final class CatalogState {
       throw new LogLakeException(
           ErrorCode.DUPLICATE_OBJECT,
           "Restore needs a catalog without tables: tableCount=" + tableCount);
+    }
+  }
+
+  /** Throws {@code FEATURE_NOT_SUPPORTED} if a node could not read the data of {@code backup}. */
+  public void checkBackupVersion(Image backup) {
+    int version = backup.getClusterVersion();
+    List<String> olderNodeIds = NodeRules.listNodesBelowVersion(nodes, version);
+    if (version > getClusterVersion() && !olderNodeIds.isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.FEATURE_NOT_SUPPORTED,
+          "The backup is of a newer release; upgrade the nodes first: clusterVersion=%d, nodeIds=%s"
+              .formatted(version, olderNodeIds));
     }
   }
 

@@ -250,6 +250,7 @@ public final class CatalogStateMachine {
       case Command.UpdateNodes update -> membership.updateNodes(update.nodes());
       case Command.SetNodeDraining set -> membership.setNodeDraining(set);
       case Command.RemoveNode remove -> membership.removeNode(remove.nodeId());
+      case Command.ActivateVersion activate -> membership.activateVersion(activate.version());
       case Command.AdvanceHeader advance -> advanceHeader(advance);
       case Command.RecordBackup backup -> ownership.recordBackup(backup);
       case Command.Suspend suspend -> ownership.suspendCatalog(suspend);

@@ -123,6 +123,9 @@ public sealed interface Command {
 
   record RemoveNode(String nodeId) implements Command {}
 
+  /** Raises the cluster version. It conflicts unless every registered node supports it. */
+  record ActivateVersion(int version) implements Command {}
+
   /** Raises each header field of the same name to at least the given value. */
   record AdvanceHeader(
       String catalogId,

@@ -4,6 +4,7 @@ import io.loglake.catalog.NodeRules;
 import io.loglake.catalog.state.CatalogStateMachine.Lease;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.ClusterVersion;
 import io.loglake.core.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 
-/** The part of {@link CatalogStateMachine} that applies changes of nodes and their leases. */
+/**
+ * The part of {@link CatalogStateMachine} that applies changes of nodes, their leases and the
+ * cluster version.
+ */
 final class MembershipApplier {
   private final CatalogState state;
   private final Function<Delta, CommandResult> deltaEmitter;
@@ -102,6 +106,19 @@ final class MembershipApplier {
     }
     drainingNodeIds.remove(nodeId);
     return deltaEmitter.apply(new Delta.MembershipChange(List.of(), List.of(nodeId)));
+  }
+
+  CommandResult activateVersion(int version) {
+    if (version <= state.getClusterVersion()) {
+      return CommandResult.APPLIED;
+    }
+    List<String> olderNodeIds = NodeRules.listNodesBelowVersion(state.getNodes(), version);
+    return olderNodeIds.isEmpty()
+        ? deltaEmitter.apply(
+            new Delta.PropertyChange(ClusterVersion.PROPERTY_KEY, Integer.toString(version), false))
+        : CommandResult.createConflict(
+            "Nodes do not support the cluster version: version=%d, nodeIds=%s"
+                .formatted(version, olderNodeIds));
   }
 
   private NodeInfo getNode(String nodeId) {

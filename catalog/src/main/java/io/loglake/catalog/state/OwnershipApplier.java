@@ -7,11 +7,13 @@ import io.loglake.catalog.Incarnation;
 import io.loglake.catalog.state.CatalogState.Header;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 
@@ -169,7 +171,15 @@ final class OwnershipApplier {
               CatalogState.Image.class);
     }
     restoreParts.clear();
-    Map<String, Catalog.Property> properties = SkippedDrops.applyDrops(state, backup);
+    state.checkBackupVersion(backup);
+    Map<String, Catalog.Property> properties =
+        new TreeMap<>(SkippedDrops.applyDrops(state, backup));
+    // Running nodes keep writing the forms of the version that they have activated.
+    if (state.getClusterVersion() > backup.getClusterVersion()) {
+      properties.put(
+          ClusterVersion.PROPERTY_KEY,
+          Objects.requireNonNull(state.findProperty(ClusterVersion.PROPERTY_KEY)));
+    }
     Claim claim = restore.claim();
     if (claim != null) {
       claims.replaceClaims(List.of(claim));

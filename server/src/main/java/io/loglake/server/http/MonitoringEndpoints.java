@@ -2,7 +2,7 @@ package io.loglake.server.http;
 
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
-import io.loglake.rpc.RpcOptions;
+import io.loglake.core.cluster.ClusterVersion;
 import io.loglake.sql.UserIdentity;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Optional;
@@ -18,10 +18,11 @@ public final class MonitoringEndpoints {
   /** A header of {@code /ready}, present while the catalog needs a restore. */
   public static final String NEEDS_RESTORE_HEADER = "LogLake-Needs-Restore";
 
-  /** A header of {@code /ready} with {@link #COMPATIBILITY_VERSION}. Release 0.1.1 has none. */
-  public static final String COMPATIBILITY_HEADER = "LogLake-Compatibility-Version";
+  /** A header of {@code /ready} with {@link ClusterVersion#getLatest}. Release 0.1.1 has none. */
+  public static final String LATEST_VERSION_HEADER = "LogLake-Compatibility-Version";
 
-  public static final int COMPATIBILITY_VERSION = RpcOptions.COMPATIBILITY_VERSION;
+  /** A header of {@code /ready} with {@link ClusterVersion#getActive}. */
+  public static final String ACTIVE_VERSION_HEADER = "LogLake-Cluster-Version";
 
   private MonitoringEndpoints() {}
 
@@ -46,7 +47,10 @@ public final class MonitoringEndpoints {
               .set(PROCESS_ID_HEADER, Long.toString(ProcessHandle.current().pid()));
           exchange
               .getResponseHeaders()
-              .set(COMPATIBILITY_HEADER, Integer.toString(COMPATIBILITY_VERSION));
+              .set(LATEST_VERSION_HEADER, Integer.toString(ClusterVersion.getLatest()));
+          exchange
+              .getResponseHeaders()
+              .set(ACTIVE_VERSION_HEADER, Integer.toString(ClusterVersion.getActive()));
           if (needsRestore.getAsBoolean()) {
             exchange.getResponseHeaders().set(NEEDS_RESTORE_HEADER, "true");
           }

@@ -2,6 +2,7 @@ package io.loglake.server.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.blob.BlobService;
@@ -10,6 +11,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.cluster.ClusterVersion;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.NodeSettings;
 import io.loglake.core.config.Settings;
@@ -22,7 +24,6 @@ import io.loglake.server.auth.LdapOptions;
 import io.loglake.server.config.Configuration;
 import io.loglake.server.config.PrivateFiles;
 import io.loglake.server.config.ServerSettings;
-import io.loglake.server.http.MonitoringEndpoints;
 import io.loglake.server.local.ClusterLayout.Listener;
 import io.loglake.server.local.ClusterLayout.LocalNode;
 import java.io.IOException;
@@ -121,16 +122,17 @@ public final class LocalCluster {
    * all but the paused nodes serve.
    */
   public ClusterStatus start(ClusterOptions options) {
-    return start(options, MonitoringEndpoints.COMPATIBILITY_VERSION);
+    return start(options, ClusterVersion.getActive());
   }
 
-  /** Starts no node beside one that reports another version than {@code compatibilityVersion}. */
-  public ClusterStatus start(ClusterOptions options, int compatibilityVersion) {
+  /** Starts no node beside one that fails {@link #checkRollingRestart}. */
+  @VisibleForTesting
+  public ClusterStatus start(ClusterOptions options, int minClusterVersion) {
     if (exists()) {
       int runningCount = readRunningSettings().size();
       if (runningCount > 0
           && (runningCount < getNodeIds().size() || !options.nodeCounts().isEmpty())) {
-        checkRollingRestart(compatibilityVersion);
+        checkRollingRestart(minClusterVersion);
       }
       stopNodesAwaitingOverride(options);
     }
@@ -174,14 +176,20 @@ public final class LocalCluster {
   }
 
   /**
-   * Throws if a running node reports another version than {@code compatibilityVersion}, or none.
+   * Throws if a running node does not support {@code minClusterVersion}, or has activated a version
+   * that this build does not support.
    */
-  public void checkRollingRestart(int compatibilityVersion) {
+  public void checkRollingRestart(int minClusterVersion) {
     Settings settings = getSettings();
     try (NodeProbe probe = new NodeProbe(settings)) {
       for (LocalNode node : readLayout().nodes()) {
-        if (findProcess(node.id()).isPresent()
-            && probe.isIncompatible(node, compatibilityVersion)) {
+        NodeProbe.VersionRange versions =
+            findProcess(node.id()).flatMap(_ -> probe.findVersions(node)).orElse(null);
+        if (versions == null) {
+          continue;
+        }
+        ClusterVersion.checkSupported(versions.activeVersion());
+        if (versions.latestVersion() < minClusterVersion) {
           throw new LogLakeException(
               ErrorCode.FEATURE_NOT_SUPPORTED,
               "Node %s runs a version that cannot be mixed with this one, so no node was restarted. Upgrade with loglake cluster stop --dir %s, then loglake cluster start --dir %s"

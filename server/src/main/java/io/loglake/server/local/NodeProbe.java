@@ -13,7 +13,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -47,11 +49,19 @@ final class NodeProbe implements AutoCloseable {
                 && hasHeader(response, MonitoringEndpoints.PROCESS_ID_HEADER, process.pid()));
   }
 
-  boolean isIncompatible(LocalNode node, int compatibilityVersion) {
-    return matchReadiness(
-        node,
-        response ->
-            !hasHeader(response, MonitoringEndpoints.COMPATIBILITY_HEADER, compatibilityVersion));
+  /** The cluster versions that a node can use. A release before 0.2.0 has lower ones, or 0. */
+  record VersionRange(int activeVersion, int latestVersion) {}
+
+  /** Returns nothing if the node does not answer. */
+  Optional<VersionRange> findVersions(LocalNode node) {
+    return Futures.await(
+        sendRequest(
+            node,
+            "/ready",
+            response ->
+                new VersionRange(
+                    parseVersion(response, MonitoringEndpoints.ACTIVE_VERSION_HEADER),
+                    parseVersion(response, MonitoringEndpoints.LATEST_VERSION_HEADER))));
   }
 
   boolean needsRestore(LocalNode node) {
@@ -81,10 +91,21 @@ final class NodeProbe implements AutoCloseable {
 
   private CompletableFuture<Boolean> matchResponse(
       LocalNode node, String path, Predicate<HttpResponse<String>> isExpected) {
+    return sendRequest(node, path, isExpected::test).thenApply(result -> result.orElse(false));
+  }
+
+  private static int parseVersion(HttpResponse<String> response, String header) {
+    return (int) response.headers().firstValueAsLong(header).orElse(0);
+  }
+
+  private <T> CompletableFuture<Optional<T>> sendRequest(
+      LocalNode node, String path, Function<HttpResponse<String>, T> parser) {
     return client
         .sendAsync(
             HttpRequest.newBuilder(URI.create(getHttpUrl(node) + path)).timeout(TIMEOUT).build(),
             HttpResponse.BodyHandlers.ofString())
-        .handle((response, failure) -> failure == null && isExpected.test(response));
+        .handle(
+            (response, failure) ->
+                failure == null ? Optional.of(parser.apply(response)) : Optional.empty());
   }
 }
