@@ -1,5 +1,7 @@
 package io.loglake.scan.streaming;
 
+import static io.loglake.core.ShortLists.sumLongs;
+
 import io.loglake.cache.block.BlockCache;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.segment.Segment;
@@ -39,6 +41,9 @@ public final class PathSelector {
 
   /** A kernel may pin the blocks of a whole shard, which must leave memory for other scans. */
   private static final double MAX_PINNED_SHARE = 0.5;
+
+  /** The bytes a row of a column that is not wide. */
+  private static final int MAX_VALUE_BYTES = 16;
 
   private final StreamingPolicy policy;
   private final IdentityHashMap<PlanNode, Boolean> isStreamedByLeaf = new IdentityHashMap<>(2);
@@ -156,12 +161,20 @@ public final class PathSelector {
    */
   private static boolean exceedsCache(PageScan scan, Shard shard) {
     TableCache table = scan.scope.table();
+    BlockCache blocks = table.getBlocks();
+    List<FileSet> sets =
+        table.getView(scan.scope.snapshot(), shard).getFileSetsSince(scan.times.minMillis());
+    // Nearly every scan ends here, without a lookup of each block.
+    if (sumLongs(sets, FileSet::getEstimatedRowCount) * MAX_VALUE_BYTES * scan.columns.size()
+        < MAX_PINNED_SHARE
+            * Math.min(blocks.getResidentLimitBytes(), blocks.getMemoryCapacityBytes())) {
+      return false;
+    }
     List<Column> columns = scan.listReadColumns();
     long totalBytes = 0;
     long oldBytes = 0;
     boolean isInMemory = true;
-    for (FileSet set :
-        table.getView(scan.scope.snapshot(), shard).getFileSetsSince(scan.times.minMillis())) {
+    for (FileSet set : sets) {
       for (Segment segment : set.getSegments()) {
         if (!segment.getTimes().overlaps(scan.times)) {
           continue;
@@ -178,7 +191,6 @@ public final class PathSelector {
         oldBytes += segment.isRecent() ? 0 : sizeBytes;
       }
     }
-    BlockCache blocks = table.getBlocks();
     return !isInMemory
         && (totalBytes > MAX_PINNED_SHARE * blocks.getResidentLimitBytes()
             || oldBytes > computeMaxOldBytes(blocks));
