@@ -60,6 +60,17 @@ final class CompactionJob {
    * Files of a job that fails or conflicts are never deleted here; garbage collection finds them.
    */
   CommitResult runJob() {
+    List<DataFile> outputs = rewriteFiles(OmittedRows.NONE);
+    // The plan came from the local replica, which may be stale, and its tasks may take minutes.
+    return key.isRejected()
+        ? catalog.replaceRejectedFiles(
+            key.tableId(), plan.operation(), plan.inputs(), outputs, plan.retention())
+        : catalog.replaceFiles(
+            key.tableId(), plan.operation(), plan.inputs(), outputs, plan.retention());
+  }
+
+  /** Returns the outputs, and commits nothing. */
+  List<DataFile> rewriteFiles(OmittedRows omittedRows) {
     boolean isMerge = plan.operation() == Operation.COMPACT;
     List<DataFile> readFiles =
         plan.inputs().stream()
@@ -68,21 +79,25 @@ final class CompactionJob {
     checkReachable(readFiles);
     List<MergeTask.Result> results =
         runTasks(
-            isMerge
-                ? createMergeTasks()
-                : readFiles.stream().map(this::createRetentionTask).toList());
+            (isMerge
+                    ? createMergeTasks().stream()
+                    : readFiles.stream().map(this::createRetentionTask))
+                .map(task -> task.omitRows(omittedRows))
+                .toList());
     List<DataFile> outputs =
         new ArrayList<>(results.stream().flatMap(result -> result.storedFiles().stream()).toList());
     outputs.addAll(
         mergeReturnedFiles(
             results.stream().flatMap(result -> result.returnedFiles().stream()).toList()));
     verifyRewrite(key.tableId(), readFiles, outputs, results);
-    // The plan came from the local replica, which may be stale, and its tasks may take minutes.
-    return key.isRejected()
-        ? catalog.replaceRejectedFiles(
-            key.tableId(), plan.operation(), plan.inputs(), outputs, plan.retention())
-        : catalog.replaceFiles(
-            key.tableId(), plan.operation(), plan.inputs(), outputs, plan.retention());
+    long droppedRowCount = results.stream().mapToLong(MergeTask.Result::droppedRowCount).sum();
+    if (isMerge && droppedRowCount != omittedRows.countRows()) {
+      throw new LogLakeException(
+          ErrorCode.DATA_CORRUPTED,
+          "A merge dropped the wrong number of rows: tableId=%d, expectedCount=%d, droppedRowCount=%d"
+              .formatted(key.tableId(), omittedRows.countRows(), droppedRowCount));
+    }
+    return outputs;
   }
 
   /**

@@ -14,8 +14,9 @@ import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.QuietTableSlowdown;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.PrimaryKey;
+import io.loglake.core.table.StagedBatch;
 import io.loglake.core.table.TableChange;
-import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.format.DayPartitioner;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -69,6 +71,9 @@ final class CompactionPlanner implements AutoCloseable {
   private final CompactionPolicy rejectedPolicy;
   private final FileReservations reservations;
   private final SpareSpace spareSpace;
+  private final KeyedJobs keyedJobs;
+  private final PublicationScheduler publications;
+  private final Map<Long, PurgePolicy> purgePoliciesByTableId = new HashMap<>();
 
   private final ExecutorService jobThreads =
       Executors.newThreadPerTaskExecutor(
@@ -120,6 +125,9 @@ final class CompactionPlanner implements AutoCloseable {
     rejectedPolicy = new CompactionPolicy(settings, MAX_REJECTED_RECORD_BYTES, false);
     reservations = new FileReservations(monotonicMillis);
     spareSpace = new SpareSpace(store);
+    keyedJobs =
+        new KeyedJobs(catalog, store, dispatcher, settings, new KeyCommitLocks(reservations));
+    publications = new PublicationScheduler(keyedJobs, jobThreads, context.meterRegistry());
   }
 
   FileReservations getReservations() {
@@ -152,6 +160,11 @@ final class CompactionPlanner implements AutoCloseable {
         Duration.ofMillis(monotonicMillis.getAsLong() - startMillis), getFileOutageDuration());
   }
 
+  private void recordSuccess() {
+    outageMillis = new LongSummaryStatistics();
+    hasMerged = true;
+  }
+
   private void recordFailure(LogLakeException failure, long nowMillis) {
     if (failure.getErrorCode() == ErrorCode.UNAVAILABLE) {
       outageMillis.accept(nowMillis);
@@ -159,7 +172,7 @@ final class CompactionPlanner implements AutoCloseable {
   }
 
   boolean hasRunningJobs() {
-    return !jobs.isEmpty();
+    return !jobs.isEmpty() || publications.hasRunningJobs();
   }
 
   /** Thread-safe. */
@@ -170,6 +183,15 @@ final class CompactionPlanner implements AutoCloseable {
   void planJobs() {
     long nowMillis = monotonicMillis.getAsLong();
     jobs.removeIf(job -> collectJob(job, nowMillis));
+    publications.collectJobs(
+        nowMillis,
+        failure -> {
+          if (failure == null) {
+            recordSuccess();
+          } else {
+            recordFailure(failure, nowMillis);
+          }
+        });
     for (TableChange change = changes.poll(); change != null; change = changes.poll()) {
       if (fileSets.get(new MergeCandidates.Key(change.tableId(), false))
           instanceof MergeCandidates files) {
@@ -183,18 +205,21 @@ final class CompactionPlanner implements AutoCloseable {
     try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
       fileSets.keySet().removeIf(key -> snapshot.findTable(key.tableId()).isEmpty());
       nextRetentionCheckMillis.keySet().retainAll(fileSets.keySet());
+      purgePoliciesByTableId.keySet().removeIf(tableId -> snapshot.findTable(tableId).isEmpty());
       List<TableSnapshot> tables = new ArrayList<>(snapshot.getTables());
       Collections.shuffle(tables);
       for (TableSnapshot table : tables) {
         long tableId = table.getDefinition().tableId();
+        publications.startIfDue(table, nowMillis);
         try {
-          backlogs.put(
-              tableId,
-              BacklogPublisher.computeBacklog(
-                  settings,
+          List<DataFile> level0Files =
+              new ArrayList<>(
                   planFileSet(table, new MergeCandidates.Key(tableId, false), slotCount, nowMillis)
-                      .listLevel0Files(),
-                  slotCount));
+                      .listLevel0Files());
+          table.getKeyState().stagedBatches().stream()
+              .flatMap(StagedBatch::streamFiles)
+              .forEach(level0Files::add);
+          backlogs.put(tableId, BacklogPublisher.computeBacklog(settings, level0Files, slotCount));
           planFileSet(table, new MergeCandidates.Key(tableId, true), slotCount, nowMillis);
         } catch (LogLakeException exception) {
           recordFailure(exception, nowMillis);
@@ -231,7 +256,7 @@ final class CompactionPlanner implements AutoCloseable {
                 BucketRing.listBlobMembers(catalog.getNodes()).size(),
                 TableOptions.parse(table.getDefinition()).retention())
             .withAdmission(sizeBytes -> admitsLayoutChange(sizeBytes, isPaced, nowMillis));
-    Consumer<JobPlan> starter = plan -> startJob(key, key.getSchema(table), files, plan, isPaced);
+    Consumer<JobPlan> starter = plan -> startJob(key, table, files, plan, isPaced);
     planRetention(table, key, files, nowMillis).forEach(starter);
     startJobs(
         key,
@@ -252,6 +277,23 @@ final class CompactionPlanner implements AutoCloseable {
                 files.getIdleMillis(nowMillis),
                 layout),
         starter);
+    if (!key.isRejected() && !table.getKeyState().deletionVectors().isEmpty()) {
+      List<DataFile> dueFiles =
+          purgePoliciesByTableId
+              .computeIfAbsent(key.tableId(), _ -> new PurgePolicy())
+              .listDueFiles(table, settings.level1Delay(), nowMillis);
+      Iterator<JobPlan> purges =
+          dueFiles.stream()
+              .filter(file -> files.isAvailable(file, nowMillis))
+              .map(JobPlan::createPurge)
+              .iterator();
+      startJobs(
+          key,
+          false,
+          slotCount,
+          () -> purges.hasNext() ? Optional.of(purges.next()) : Optional.empty(),
+          starter);
+    }
     return files;
   }
 
@@ -398,7 +440,7 @@ final class CompactionPlanner implements AutoCloseable {
 
   private void startJob(
       MergeCandidates.Key key,
-      TableSchema schema,
+      TableSnapshot table,
       MergeCandidates files,
       JobPlan plan,
       boolean isPaced) {
@@ -412,6 +454,18 @@ final class CompactionPlanner implements AutoCloseable {
                     // A DELETE that has reserved an input waits for the commit.
                     isPaced && plan.inputs().stream().noneMatch(reservations::isReserved),
                     monotonicMillis.getAsLong() - jobStartMillis);
+    CompactionJob job =
+        new CompactionJob(
+            catalog,
+            store,
+            dispatcher,
+            settings.targetFileBytes(),
+            key,
+            key.getSchema(table),
+            plan,
+            maxTaskCount);
+    boolean isKeyed =
+        !key.isRejected() && PrimaryKey.findCanonicalKey(table.getDefinition()).isPresent();
     jobs.add(
         new RunningJob(
             key,
@@ -419,16 +473,7 @@ final class CompactionPlanner implements AutoCloseable {
             plan,
             maxTaskCount,
             jobThreads.submit(
-                new CompactionJob(
-                        catalog,
-                        store,
-                        dispatcher,
-                        settings.targetFileBytes(),
-                        key,
-                        schema,
-                        plan,
-                        maxTaskCount)
-                    ::runJob)));
+                () -> isKeyed ? keyedJobs.runRewrite(key.tableId(), plan, job) : job.runJob())));
   }
 
   /** Releases the files of {@code job} if it has ended, and returns whether it has. */
@@ -451,8 +496,7 @@ final class CompactionPlanner implements AutoCloseable {
         job.files.invalidate();
       } else if (job.plan.operation() == TableChange.Operation.COMPACT) {
         job.files.setJobsFailing(false);
-        outageMillis = new LongSummaryStatistics();
-        hasMerged = true;
+        recordSuccess();
       }
     } catch (LogLakeException exception) {
       problem = String.valueOf(exception.getMessage());

@@ -80,6 +80,7 @@ public final class CompactionService implements AutoCloseable {
     CompactionService service =
         new CompactionService(context, catalog, store, server.getAddress(), client);
     server.registerHandler(MergeWorker.MERGE, service.worker::handleRequest);
+    server.registerHandler(MergeWorker.RESOLVE_KEYS, service.worker::handleKeyRequest);
     server.registerHandler(
         FileReservations.RESERVE,
         request ->

@@ -4,10 +4,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.cluster.Membership;
-import io.loglake.core.table.DataFile;
 import io.loglake.rpc.RpcClient;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.UUID;
@@ -38,21 +36,21 @@ final class DeletionReservation implements AutoCloseable {
   /**
    * Replaces the reserved files, and returns those that this transaction should not yet rewrite.
    */
-  synchronized FileReservations.Reply reserveFiles(Collection<DataFile> files) {
-    if (files.isEmpty() && paths.isEmpty()) {
+  synchronized FileReservations.Reply reservePaths(List<String> newPaths) {
+    if (newPaths.isEmpty() && paths.isEmpty()) {
       return FileReservations.Reply.EMPTY;
     }
     if (renewalThread.getState() == Thread.State.NEW) {
       renewalThread.start();
     }
-    paths = files.stream().map(DataFile::path).toList();
+    paths = newPaths;
     return sendRequest();
   }
 
   @Override
   public void close() {
     closeSignal.countDown();
-    reserveFiles(List.of());
+    reservePaths(List.of());
   }
 
   private void renewUntilClosed() {

@@ -91,11 +91,17 @@ final class FileReservations {
     return jobInputPaths.contains(file.path());
   }
 
-  void addJobInput(DataFile file) {
-    jobInputPaths.add(file.path());
+  /** Returns whether a transaction that has not ended holds {@code path}. */
+  boolean isGranted(String path) {
+    return grantedPathsByTransactionId.asMap().values().stream()
+        .anyMatch(paths -> paths.contains(path));
   }
 
-  void removeJobInput(DataFile file) {
-    jobInputPaths.remove(file.path());
+  void addJobInput(String path) {
+    jobInputPaths.add(path);
+  }
+
+  void removeJobInput(String path) {
+    jobInputPaths.remove(path);
   }
 }

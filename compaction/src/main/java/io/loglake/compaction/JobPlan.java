@@ -32,9 +32,22 @@ record JobPlan(
     return new JobPlan(Operation.COMPACT, inputs, outputLevel, null, Long.MIN_VALUE, false, 1);
   }
 
+  /** Copies a file without the rows of its deletion vector. */
+  static JobPlan createPurge(DataFile file) {
+    return createMerge(List.of(file), file.level());
+  }
+
   /** Adds a stored segment to a file of an earlier release. */
   static JobPlan createConversion(DataFile file) {
     return createMerge(List.of(file), file.level());
+  }
+
+  /**
+   * Merges the staged records of a table with a primary key, in up to {@code minPartCount} more
+   * tasks.
+   */
+  static JobPlan createPublication(List<DataFile> inputs, int minPartCount) {
+    return new JobPlan(Operation.COMPACT, inputs, 1, null, Long.MIN_VALUE, false, minPartCount);
   }
 
   static JobPlan createDaySplit(List<DataFile> inputs) {
@@ -58,7 +71,7 @@ record JobPlan(
   }
 
   List<List<BucketRange>> partitionBuckets(long targetFileBytes) {
-    if (isConversion()) {
+    if (isCopy()) {
       // The copy goes to the same blob nodes.
       DataFile file = inputs.getFirst();
       return List.of(List.of(BucketPaths.parseBuckets(file.path()).orElse(file.buckets())));
@@ -78,7 +91,7 @@ record JobPlan(
    * Returns whether queries or ingest wait for this job: level-0 files are the costly ones to read.
    */
   boolean isUrgent() {
-    return outputLevel < CompactionPolicy.INDEXED_LEVEL;
+    return outputLevel < CompactionPolicy.INDEXED_LEVEL && !isCopy();
   }
 
   /** Splitting a small job by time would only make small files; level-1 files are already split. */
@@ -94,11 +107,14 @@ record JobPlan(
   }
 
   private boolean isConversion() {
+    return isCopy() && SegmentEncoder.needsConversion(inputs.getFirst());
+  }
+
+  private boolean isCopy() {
     return operation == Operation.COMPACT
         && !splitsDays
         && inputs.size() == 1
-        && inputs.getFirst().level() == outputLevel
-        && SegmentEncoder.needsConversion(inputs.getFirst());
+        && inputs.getFirst().level() == outputLevel;
   }
 
   long computeInputBytes() {

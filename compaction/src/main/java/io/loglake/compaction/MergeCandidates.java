@@ -81,6 +81,10 @@ final class MergeCandidates {
     } else if (version >= 0 && change.snapshotId() >= version) {
       change.removedFiles().forEach(file -> entries.remove(file.path()));
       addFiles(change.addedFiles().stream().filter(isCandidate).toList(), nowMillis);
+      // The new rows of a table with a primary key arrive at level 1.
+      if (change.operation() == TableChange.Operation.APPEND && !change.addedFiles().isEmpty()) {
+        lastArrivalMillis = nowMillis;
+      }
     }
   }
 
@@ -178,20 +182,26 @@ final class MergeCandidates {
       unreadablePaths.clear();
     }
     return entries.values().stream()
-        .filter(entry -> !isBusy(entry.file) && !isSuspended(entry.file, nowMillis))
-        .filter(entry -> !isUnreadable(entry.file, nowMillis))
-        .filter(entry -> !expiringPaths.contains(entry.file.path()))
+        .filter(entry -> isAvailable(entry.file, nowMillis))
         .map(entry -> new Candidate(entry.file, nowMillis - entry.firstSeenMillis))
         .toList();
   }
 
+  /** Returns whether a new merge may use {@code file}. */
+  boolean isAvailable(DataFile file, long nowMillis) {
+    return !isBusy(file)
+        && !isSuspended(file, nowMillis)
+        && !isUnreadable(file, nowMillis)
+        && !expiringPaths.contains(file.path());
+  }
+
   void acquireFiles(List<DataFile> files) {
-    files.forEach(reservations::addJobInput);
+    files.forEach(file -> reservations.addJobInput(file.path()));
   }
 
   /** Frees {@code file} for jobs that start at {@code retryMillis} or later. */
   void releaseFile(DataFile file, long retryMillis) {
-    reservations.removeJobInput(file);
+    reservations.removeJobInput(file.path());
     retryMillisByPath.put(file.path(), retryMillis);
   }
 }

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /**
@@ -120,38 +121,42 @@ final class MergeInputs implements AutoCloseable {
             .sum();
   }
 
-  /** Can be called once. The stream of an only input has its rows in their stored order. */
-  List<BatchStream> openStreams(long chunkBytes) {
+  /** Can be called once. {@code rowFilter} returns the rows to merge of an input. */
+  List<BatchStream> openStreams(
+      long chunkBytes, BiFunction<DataFile, PageCursor, BatchStream> rowFilter) {
     if (groups.size() == 1) {
-      return openCursors(groups.getFirst());
+      return openCursors(groups.getFirst(), rowFilter);
     }
     int runCount = groups.size();
     while (!groups.isEmpty()) {
       SortedRun run = new SortedRun(task, runStore, pathAllocator, heapLimitBytes / runCount);
       runs.add(run);
       run.writeRows(
-          new ChunkMerger(task.schema(), openCursors(groups.remove()), chunkBytes),
+          new ChunkMerger(task.schema(), openCursors(groups.remove(), rowFilter), chunkBytes),
           cancellationCheck);
     }
     long windowBytes = (long) (FETCH_SHARE * task.targetFileBytes() / runCount);
     return runs.stream().map(run -> run.openStream(windowBytes)).toList();
   }
 
-  private List<BatchStream> openCursors(List<DataFileReader> readers) {
+  private List<BatchStream> openCursors(
+      List<DataFileReader> readers, BiFunction<DataFile, PageCursor, BatchStream> rowFilter) {
     List<Input> inputs = findPages(readers);
     double inputBytes = inputs.stream().mapToDouble(Input::estimateBytes).sum();
     return inputs.stream()
-        .<BatchStream>map(
+        .map(
             input ->
-                new PageCursor(
-                    input.reader,
-                    task.schema().columns(),
-                    input.pages,
-                    (long)
-                        (FETCH_SHARE
-                            * task.targetFileBytes()
-                            * input.estimateBytes()
-                            / inputBytes)))
+                rowFilter.apply(
+                    input.reader.getFile(),
+                    new PageCursor(
+                        input.reader,
+                        task.schema().columns(),
+                        input.pages,
+                        (long)
+                            (FETCH_SHARE
+                                * task.targetFileBytes()
+                                * input.estimateBytes()
+                                / inputBytes))))
         .toList();
   }
 

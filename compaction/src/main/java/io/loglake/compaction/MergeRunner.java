@@ -91,6 +91,7 @@ final class MergeRunner {
     DataFile file = task.inputs().getFirst();
     boolean keepsAllRows =
         task.deletedRows() == null
+            && task.omittedRows() == null
             && task.expiryMillis() == Long.MIN_VALUE
             && task.mainTimes().equals(TimeRange.ALL)
             && task.timeBoundaries().isEmpty();
@@ -128,9 +129,7 @@ final class MergeRunner {
             task.targetFileBytes() / 3);
     ChunkMerger merger =
         new ChunkMerger(
-            task.schema(),
-            inputs.openStreams(chunkBytes).stream().map(this::skipDeletedRows).toList(),
-            chunkBytes);
+            task.schema(), inputs.openStreams(chunkBytes, this::skipDroppedRows), chunkBytes);
     long rowCount = inputs.countRows();
     PartitionedWriter mainWriter =
         new PartitionedWriter(task, rowCount, chunkBytes, this::storeFile);
@@ -181,24 +180,16 @@ final class MergeRunner {
     dropRows(batch, expired).ifPresent(mainRows::add);
   }
 
-  /** {@code pages} must have all rows of its file if the task deletes any. */
-  private BatchStream skipDeletedRows(BatchStream pages) {
-    BitSet deletedRows = task.decodeDeletedRows();
-    return new BatchStream() {
-      private int endRow;
-
-      @Override
-      public @Nullable Batch readBatch() {
-        for (Batch page = pages.readBatch(); page != null; page = pages.readBatch()) {
-          endRow += page.rowCount();
-          Optional<Batch> remaining =
-              dropRows(page, deletedRows.get(endRow - page.rowCount(), endRow));
-          if (remaining.isPresent()) {
-            return remaining.get();
-          }
+  private BatchStream skipDroppedRows(DataFile input, PageCursor pages) {
+    BitSet droppedRows = task.readDroppedRows(inputStore, input);
+    return () -> {
+      for (Batch page = pages.readBatch(); page != null; page = pages.readBatch()) {
+        Optional<Batch> remaining = dropRows(page, pages.selectBatchBits(droppedRows));
+        if (remaining.isPresent()) {
+          return remaining.get();
         }
-        return null;
       }
+      return null;
     };
   }
 
@@ -212,8 +203,12 @@ final class MergeRunner {
     droppedChecksum +=
         RowChecksum.computeChecksum(
             task.schema().columns(), batch.gather(positions, positions.length));
-    return gatherRows(
-        batch, IntStream.range(0, batch.rowCount()).filter(row -> !dropped.get(row)).toArray());
+    int[] kept = new int[batch.rowCount() - positions.length];
+    for (int index = 0, row = -1; index < kept.length; index++) {
+      row = dropped.nextClearBit(row + 1);
+      kept[index] = row;
+    }
+    return gatherRows(batch, kept);
   }
 
   private static Optional<Batch> gatherRows(Batch batch, int[] positions) {

@@ -2,6 +2,7 @@ package io.loglake.compaction;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.loglake.core.storage.BucketPaths;
+import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSchema;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param freesSpace whether the output alone replaces a larger file, and so may use reserved space
  * @param needsSpareSpace whether the output must stay off nearly full disks; see {@link SpareSpace}
  * @param deletedRows the rows to drop from the only input, or null
+ * @param omittedRows further rows to drop, or null
  */
 record MergeTask(
     long tableId,
@@ -37,7 +39,57 @@ record MergeTask(
     boolean returnsOutliers,
     boolean freesSpace,
     boolean needsSpareSpace,
-    @Nullable RowPositions deletedRows) {
+    @Nullable RowPositions deletedRows,
+    @Nullable OmittedRows omittedRows) {
+  MergeTask(
+      long tableId,
+      TableSchema schema,
+      List<DataFile> inputs,
+      List<BucketRange> buckets,
+      int outputLevel,
+      long targetFileBytes,
+      long expiryMillis,
+      TimeRange mainTimes,
+      List<Long> timeBoundaries,
+      boolean returnsOutliers,
+      boolean freesSpace,
+      boolean needsSpareSpace,
+      @Nullable RowPositions deletedRows) {
+    this(
+        tableId,
+        schema,
+        inputs,
+        buckets,
+        outputLevel,
+        targetFileBytes,
+        expiryMillis,
+        mainTimes,
+        timeBoundaries,
+        returnsOutliers,
+        freesSpace,
+        needsSpareSpace,
+        deletedRows,
+        null);
+  }
+
+  /** Returns this task without those of {@code rows} that are in its inputs. */
+  MergeTask omitRows(OmittedRows rows) {
+    return new MergeTask(
+        tableId,
+        schema,
+        inputs,
+        buckets,
+        outputLevel,
+        targetFileBytes,
+        expiryMillis,
+        mainTimes,
+        timeBoundaries,
+        returnsOutliers,
+        freesSpace,
+        needsSpareSpace,
+        deletedRows,
+        rows.selectFiles(inputs));
+  }
 
   /** The least target size of a deletion, which sets the sizes of its fetches and chunks. */
   private static final long MIN_DELETION_TARGET_BYTES = 8 << 20;
@@ -64,8 +116,10 @@ record MergeTask(
         positions);
   }
 
-  BitSet decodeDeletedRows() {
-    return deletedRows == null ? new BitSet() : deletedRows.decompressBitmap();
+  BitSet readDroppedRows(ObjectStore store, DataFile input) {
+    return deletedRows != null
+        ? deletedRows.decompressBitmap()
+        : omittedRows != null ? omittedRows.readPositions(store, input) : new BitSet();
   }
 
   /** The stored files, the returned ones, and the count and checksum of the dropped rows. */

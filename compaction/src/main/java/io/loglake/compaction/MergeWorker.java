@@ -25,11 +25,23 @@ final class MergeWorker implements AutoCloseable {
   /** Not a bulk method: requests are file lists, and returned files are small. */
   static final RpcMethod MERGE = new RpcMethod("compaction.merge", false);
 
+  static final RpcMethod RESOLVE_KEYS = new RpcMethod("compaction.resolve_keys", false);
+
+  /**
+   * With the pages in progress and the bitmaps, a {@link KeyTask} takes this many times the heap of
+   * its records.
+   */
+  private static final int KEY_TASK_HEAP_FACTOR = 2;
+
   private static final int MAX_PATH_ATTEMPT_COUNT = 1000;
 
   private final Catalog catalog;
   private final ObjectStore store;
   private final ExecutorService executor;
+
+  /** New rows wait for these tasks, which therefore do not queue behind merges. */
+  private final ExecutorService keyExecutor;
+
   private final Counter rowCounter;
   private final Counter byteCounter;
 
@@ -45,6 +57,13 @@ final class MergeWorker implements AutoCloseable {
                 1,
                 Math.max(1, context.coreCount())),
             Thread.ofPlatform().daemon().name("compaction-merge-", 0).factory());
+    keyExecutor =
+        Executors.newFixedThreadPool(
+            Math.clamp(
+                context.heapBytes() / 4 / (KEY_TASK_HEAP_FACTOR * KeyResolver.PASS_BYTES),
+                1,
+                Math.max(1, context.coreCount())),
+            Thread.ofPlatform().daemon().name("compaction-keys-", 0).factory());
     rowCounter = context.meterRegistry().counter("loglake.compaction.rows.written");
     byteCounter = context.meterRegistry().counter("loglake.compaction.bytes.written");
   }
@@ -67,6 +86,27 @@ final class MergeWorker implements AutoCloseable {
           return Json.encode(result);
         },
         executor);
+  }
+
+  CompletableFuture<byte[]> handleKeyRequest(byte[] request) {
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    Runnable cancellationCheck =
+        () -> {
+          if (response.isDone()) {
+            throw new LogLakeException(
+                ErrorCode.QUERY_CANCELED, "The resolution of keys was canceled");
+          }
+        };
+    return response.completeAsync(
+        () ->
+            Json.encode(
+                new KeyResolver(
+                        Json.decode(request, KeyTask.class),
+                        store,
+                        KeyResolver.PASS_BYTES,
+                        cancellationCheck)
+                    .runTask()),
+        keyExecutor);
   }
 
   /**
@@ -96,5 +136,6 @@ final class MergeWorker implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
+    keyExecutor.shutdownNow();
   }
 }

@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.loglake.core.Futures;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
@@ -12,6 +13,8 @@ import io.loglake.format.FetchedRows;
 import io.loglake.format.PageSplitter;
 import io.loglake.format.RowRange;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +33,12 @@ final class PageCursor implements BatchStream {
   private final Deque<FetchedRows> pageParts = new ArrayDeque<>();
   private final Deque<FetchedRows> fetchedPages = new ArrayDeque<>();
   private int fetchedPageCount;
+
+  /** The rows of the last batch, and the next row as an offset in one of {@link #pages}. */
+  private final List<RowRange> batchRows = new ArrayList<>();
+
+  private int nextPageIndex;
+  private int nextOffset;
   private @Nullable CompletableFuture<FetchedRows> nextWindow;
 
   /** One request fetches about {@code windowBytes} of {@code pages}, and at least one page. */
@@ -72,7 +81,45 @@ final class PageCursor implements BatchStream {
     if (pageParts.isEmpty() && !fetchedPages.isEmpty()) {
       pageParts.addAll(fetchedPages.remove().splitByDecodedSize());
     }
-    return pageParts.isEmpty() ? null : pageParts.remove().decodeBatch();
+    if (pageParts.isEmpty()) {
+      return null;
+    }
+    advanceRows(pageParts.element().getRowCount());
+    return pageParts.remove().decodeBatch();
+  }
+
+  /** Returns the position in the file of the last batch, which must come from one of the ranges. */
+  int getFirstPosition() {
+    return Iterables.getOnlyElement(batchRows).start();
+  }
+
+  /** Returns the bits that {@code fileRows} has for the rows of the last batch. */
+  BitSet selectBatchBits(BitSet fileRows) {
+    BitSet selected = new BitSet();
+    int rowCount = 0;
+    for (RowRange rows : batchRows) {
+      BitSet bits = fileRows.get(rows.start(), rows.end());
+      for (int bit = bits.nextSetBit(0); bit >= 0; bit = bits.nextSetBit(bit + 1)) {
+        selected.set(rowCount + bit);
+      }
+      rowCount += rows.getRowCount();
+    }
+    return selected;
+  }
+
+  private void advanceRows(int rowCount) {
+    batchRows.clear();
+    for (int remainingCount = rowCount; remainingCount > 0; ) {
+      RowRange page = pages.get(nextPageIndex);
+      int count = Math.min(remainingCount, page.getRowCount() - nextOffset);
+      batchRows.add(new RowRange(page.start() + nextOffset, page.start() + nextOffset + count));
+      remainingCount -= count;
+      nextOffset += count;
+      if (nextOffset == page.getRowCount()) {
+        nextPageIndex++;
+        nextOffset = 0;
+      }
+    }
   }
 
   private void fetchNextWindow() {

@@ -83,6 +83,11 @@ final class RowDeletion {
     return positionsByFile.keySet();
   }
 
+  /** Returns the rows to delete in each of {@link #getAffectedFiles}. */
+  Map<DataFile, RowPositions> getPositions() {
+    return positionsByFile;
+  }
+
   /**
    * Rewrites the affected files. Returns false if a merge or another DELETE is about to replace
    * one.

@@ -11,6 +11,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.PrimaryKey;
 import io.loglake.core.table.RowConflictException;
 import io.loglake.core.table.RowIdSet;
 import io.loglake.core.table.RowIds;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the inserted and deleted rows of transactions, on the node that coordinates them. Files
@@ -53,18 +55,21 @@ public final class RowWriter {
   record Services(
       Catalog catalog, ObjectStore store, RpcClient client, TaskDispatcher dispatcher) {}
 
+  /** {@code keyedWrite} marks the rows that {@code deletion} finds, which then rewrites no file. */
   private record PreparedWrite(
       TableWrite write,
       List<DataFile> insertedFiles,
       RowIdMatcher matcher,
       RowDeletion deletion,
-      RowDeletion rejectedDeletion) {
+      RowDeletion rejectedDeletion,
+      @Nullable KeyedWrite keyedWrite) {
     Optional<Catalog.FileChange> createChange() {
       List<DataFile> removedFiles = deletion.listRemovedFiles();
       Operation operation =
           write.truncates()
               ? Operation.TRUNCATE
-              : removedFiles.isEmpty() && rejectedDeletion.listRemovedFiles().isEmpty()
+              : deletion.getAffectedFiles().isEmpty()
+                      && rejectedDeletion.listRemovedFiles().isEmpty()
                   ? Operation.INSERT
                   : Operation.DELETE;
       return operation == Operation.INSERT && insertedFiles.isEmpty()
@@ -84,7 +89,7 @@ public final class RowWriter {
                           .min(Long::compare)
                           .orElse(null)
                       : null,
-                  null));
+                  keyedWrite == null ? null : keyedWrite.getChange()));
     }
   }
 
@@ -144,12 +149,17 @@ public final class RowWriter {
 
   private PreparedWrite prepareWrite(TableWrite write, Runnable cancellationCheck) {
     var deletedRowIds = new RowIdMatcher(new RowIdSet(write.deletedRowIds()));
+    List<DataFile> insertedFiles = storeInsertedRows(write, deletedRowIds, cancellationCheck);
+    var vectorWriter = new VectorWriter(catalog, services.store(), write.table().tableId());
     return new PreparedWrite(
         write,
-        storeInsertedRows(write, deletedRowIds, cancellationCheck),
+        insertedFiles,
         deletedRowIds,
         new RowDeletion(services, deletedRowIds, false, cancellationCheck),
-        new RowDeletion(services, deletedRowIds, true, cancellationCheck));
+        new RowDeletion(services, deletedRowIds, true, cancellationCheck),
+        PrimaryKey.findCanonicalKey(write.table())
+            .map(key -> new KeyedWrite(key, vectorWriter, insertedFiles, cancellationCheck))
+            .orElse(null));
   }
 
   /** Omits the rows that the transaction has deleted again. */
@@ -212,34 +222,50 @@ public final class RowWriter {
     boolean isReady = true;
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       Map<RowDeletion, TableSnapshot> tablesByDeletion = new LinkedHashMap<>();
+      Map<KeyedWrite, Runnable> keyedPreparations = new LinkedHashMap<>();
       for (PreparedWrite prepared : writes) {
         // The batch creates an absent table, or refuses its changes. A rewritten file would bring
         // truncated rows back.
         if (!prepared.write.truncates()
             && snapshot.findTable(prepared.write.table().tableId()).orElse(null)
                 instanceof TableSnapshot table) {
-          tablesByDeletion.put(prepared.deletion, table);
+          prepared.deletion.searchFiles(table);
+          prepared.rejectedDeletion.searchFiles(table);
+          if (prepared.keyedWrite instanceof KeyedWrite keyed) {
+            keyedPreparations.put(
+                keyed,
+                () ->
+                    keyed.prepareChange(
+                        table, prepared.deletion.getPositions(), prepared.matcher.getRowIds()));
+          } else {
+            tablesByDeletion.put(prepared.deletion, table);
+          }
           tablesByDeletion.put(prepared.rejectedDeletion, table);
         }
       }
-      tablesByDeletion.forEach(RowDeletion::searchFiles);
       writes.forEach(prepared -> checkRowConflict(prepared, snapshot));
       writes.forEach(prepared -> verifyUnmatchedIds(prepared, cancellationCheck));
       FileReservations.Reply reply =
-          reservation.reserveFiles(
-              tablesByDeletion.keySet().stream()
-                  .flatMap(deletion -> deletion.getAffectedFiles().stream())
+          reservation.reservePaths(
+              Stream.concat(
+                      tablesByDeletion.keySet().stream()
+                          .flatMap(deletion -> deletion.getAffectedFiles().stream())
+                          .map(DataFile::path),
+                      keyedPreparations.keySet().stream().map(KeyedWrite::getReservedPath))
                   .toList());
       for (var entry : tablesByDeletion.entrySet()) {
         isReady &= entry.getKey().tryRewriteFiles(entry.getValue(), reply);
       }
+      keyedPreparations.values().forEach(Runnable::run);
+      isReady &= keyedPreparations.keySet().stream().noneMatch(keyed -> keyed.shouldWait(reply));
     }
     return isReady;
   }
 
   /**
-   * Throws if another statement may have removed a selected row. The commit requires the files that
-   * hold the rows in {@code snapshot}, so no later removal escapes this check.
+   * Throws if another statement, or a record with the same key, may have removed a selected row.
+   * The commit requires the files that hold the rows in {@code snapshot}, so no later removal
+   * escapes this check.
    */
   private static void checkRowConflict(PreparedWrite prepared, CatalogSnapshot snapshot) {
     TableWrite write = prepared.write;
@@ -253,7 +279,8 @@ public final class RowWriter {
     if (!write.truncates()
         && foundRowCount < prepared.matcher.getRowIds().getRowCount()
         && snapshot.findTable(write.table().tableId()).orElse(null) instanceof TableSnapshot table
-        && table.getErasureVersion() > write.baseSnapshotId()) {
+        && Math.max(table.getErasureVersion(), table.getKeyState().version())
+            > write.baseSnapshotId()) {
       throw new RowConflictException(write.table().name());
     }
   }

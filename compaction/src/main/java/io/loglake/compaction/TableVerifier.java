@@ -13,13 +13,17 @@ import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.DeletionVector;
+import io.loglake.core.table.KeyState;
 import io.loglake.core.table.SourcePosition;
+import io.loglake.core.table.StagedBatch;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.LongVector;
 import io.loglake.format.DataFileReader;
+import io.loglake.format.DeletionVectors;
 import io.loglake.format.FileChecksum;
 import io.loglake.format.RowChecksum;
 import io.loglake.format.SortKeys;
@@ -34,6 +38,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads every file of a table at one snapshot and checks it against the catalog. */
 public final class TableVerifier {
@@ -108,6 +113,24 @@ public final class TableVerifier {
                   checks.add(
                       executor.submit(
                           () -> verifier.verifyFile(TableSchema.REJECTED_RECORDS, file))));
+      KeyState keyState = table.getKeyState();
+      for (DeletionVector vector : keyState.deletionVectors().values()) {
+        checks.add(
+            executor.submit(
+                () ->
+                    verifier.verifyObject(
+                        vector.path(),
+                        _ ->
+                            Futures.await(
+                                DeletionVectors.readPositions(
+                                    store, vector, ReadPriority.BACKGROUND)))));
+      }
+      Stream.concat(
+              keyState.stagedBatches().stream().flatMap(StagedBatch::streamFiles),
+              keyState.tombstoneFiles().stream())
+          .forEach(
+              file ->
+                  checks.add(executor.submit(() -> verifier.verifyObject(file.path(), _ -> {}))));
       // Listing the files has already decoded each manifest.
       for (String path : table.listManifestPaths()) {
         checks.add(executor.submit(() -> verifier.verifyObject(path, _ -> {})));
@@ -119,7 +142,7 @@ public final class TableVerifier {
             .findNodeShortage()
             .ifPresent(shortage -> problems.add("No file can be saved: " + shortage));
       }
-      long rowCount = files.stream().mapToLong(DataFile::rowCount).sum();
+      long rowCount = files.stream().mapToLong(keyState::countLiveRows).sum();
       if (rowCount != table.getRowCount()) {
         problems.add(
             "Row counts differ: tableRowCount=%d, fileRowCount=%d"

@@ -1,12 +1,15 @@
 package io.loglake.compaction;
 
+import com.google.common.collect.Lists;
 import io.loglake.core.ErrorCode;
+import io.loglake.core.Futures;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.Membership;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,7 +43,8 @@ final class TaskDispatcher {
   private long nextSequence;
 
   private record Entry(
-      MergeTask task,
+      RpcMethod method,
+      Object task,
       boolean isUrgent,
       long sequence,
       List<String> failedNodeIds,
@@ -55,9 +59,32 @@ final class TaskDispatcher {
 
   /** Queues {@code task} and returns its encoded result. Canceling the future cancels the task. */
   CompletableFuture<byte[]> submitTask(MergeTask task, boolean isUrgent) {
+    return submitRequest(MergeWorker.MERGE, task, isUrgent);
+  }
+
+  /** Runs the parts of {@code task} on the writers, and returns their combined result. */
+  KeyTask.Result runKeyTask(KeyTask task) {
+    List<CompletableFuture<byte[]>> responses =
+        task.splitByBuckets(countSlots()).stream()
+            .map(part -> submitRequest(MergeWorker.RESOLVE_KEYS, part, true))
+            .toList();
+    try {
+      List<KeyTask.Result> results =
+          responses.stream()
+              .map(response -> Json.decode(Futures.await(response), KeyTask.Result.class))
+              .toList();
+      return new KeyTask.Result(
+          RowPositions.uniteParts(Lists.transform(results, KeyTask.Result::discardedRows)),
+          RowPositions.uniteParts(Lists.transform(results, KeyTask.Result::deletedRows)));
+    } finally {
+      responses.forEach(response -> response.cancel(true));
+    }
+  }
+
+  private CompletableFuture<byte[]> submitRequest(RpcMethod method, Object task, boolean isUrgent) {
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     synchronized (this) {
-      queue.add(new Entry(task, isUrgent, nextSequence++, List.of(), response));
+      queue.add(new Entry(method, task, isUrgent, nextSequence++, List.of(), response));
     }
     dispatchTasks();
     return response;
@@ -77,10 +104,7 @@ final class TaskDispatcher {
       Entry entry = assignment.entry;
       CompletableFuture<byte[]> call =
           client.call(
-              assignment.node.rpcAddress(),
-              MergeWorker.MERGE,
-              Json.encode(entry.task),
-              TASK_TIMEOUT);
+              assignment.node.rpcAddress(), entry.method, Json.encode(entry.task), TASK_TIMEOUT);
       var _ = entry.response.whenComplete((_, _) -> call.cancel(true));
       var _ =
           call.whenCompleteAsync((response, failure) -> finishTask(assignment, response, failure));
@@ -146,6 +170,7 @@ final class TaskDispatcher {
         failureNanosByNode.put(assignment.node.nodeId(), System.nanoTime());
         queue.add(
             new Entry(
+                entry.method,
                 entry.task,
                 entry.isUrgent,
                 entry.sequence,

@@ -29,6 +29,7 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.DataFileWriter;
+import io.loglake.format.DeletionVectors;
 import io.loglake.format.EncodedFile;
 import io.loglake.rpc.RpcClient;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -40,6 +41,7 @@ import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -145,7 +147,10 @@ final class CompactionHarness implements AutoCloseable {
 
   void addPlanner(Catalog client) {
     RpcClient rpc =
-        (address, _, request, _) -> {
+        (address, method, request, _) -> {
+          if (method.equals(MergeWorker.RESOLVE_KEYS)) {
+            return network.apply(address, () -> worker.handleKeyRequest(request));
+          }
           callCounts.computeIfAbsent(address, _ -> new AtomicInteger()).incrementAndGet();
           requestListener.accept(Json.decode(request, MergeTask.class));
           return network.apply(address, () -> worker.handleRequest(request));
@@ -274,11 +279,21 @@ final class CompactionHarness implements AutoCloseable {
 
   /** Returns all rows in the order of their source offsets. */
   List<List<Object>> readRows() {
-    TableSchema schema = getTable().getDefinition().schema();
-    return listFiles().stream()
-        .flatMap(file -> Vectors.toRows(getTypes(schema), readFile(file)).stream())
+    TableSnapshot table = getTable();
+    TableSchema schema = table.getDefinition().schema();
+    return table.findFiles(BucketRange.ALL, TimeRange.ALL).stream()
+        .flatMap(file -> Vectors.toRows(getTypes(schema), readLiveRows(table, file)).stream())
         .sorted(Comparator.comparingLong(row -> (Long) row.get(row.size() - 2)))
         .toList();
+  }
+
+  Batch readLiveRows(TableSnapshot table, DataFile file) {
+    BitSet rows =
+        await(
+            DeletionVectors.readPositions(
+                store, table.getKeyState().findVector(file), ReadPriority.SCAN));
+    rows.flip(0, (int) file.rowCount());
+    return readFile(file).gather(rows.stream().toArray(), rows.cardinality());
   }
 
   Batch readFile(DataFile file) {

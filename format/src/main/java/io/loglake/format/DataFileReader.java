@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -372,6 +373,24 @@ public final class DataFileReader {
               }
               return ranges;
             });
+  }
+
+  /**
+   * Returns, for each page, the rows of {@code buckets} from the first to the last bucket that
+   * passes {@code filter} with the times of that page.
+   */
+  public CompletableFuture<List<RowRange>> findPages(
+      BucketRange buckets, BiPredicate<BucketRange, TimeRange> filter, ReadPriority priority) {
+    return loadSegments(
+            segment ->
+                segment.buckets().overlaps(buckets)
+                    && filter.test(segment.buckets(), segment.times()),
+            priority)
+        .thenApply(
+            loaded ->
+                loaded.values().stream()
+                    .flatMap(segment -> segment.selectPages(buckets, filter).stream())
+                    .toList());
   }
 
   /**

@@ -1,11 +1,14 @@
 package io.loglake.format;
 
+import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.TimeRange;
 import io.loglake.format.encoding.ByteSink;
 import io.loglake.format.encoding.ByteSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.Encoding;
 
@@ -39,6 +42,39 @@ record IndexSegment(
     int index = Arrays.binarySearch(buckets, bucket);
     index = index < 0 ? -index - 1 : index;
     return index == 0 ? pages.getFirst().rows.start() : bucketEndRows[index - 1];
+  }
+
+  /** Returns the rows of each page from the first to the last bucket that passes {@code filter}. */
+  List<RowRange> selectPages(BucketRange range, BiPredicate<BucketRange, TimeRange> filter) {
+    List<RowRange> selected = new ArrayList<>();
+    int first = 0;
+    for (Page page : pages) {
+      while (bucketEndRows[first] <= page.rows.start()) {
+        first++;
+      }
+      int last = first;
+      while (bucketEndRows[last] < page.rows.end()) {
+        last++;
+      }
+      IntPredicate isSelected =
+          index ->
+              range.contains(buckets[index])
+                  && filter.test(new BucketRange(buckets[index], buckets[index] + 1), page.times);
+      int low = first;
+      while (low <= last && !isSelected.test(low)) {
+        low++;
+      }
+      while (last > low && !isSelected.test(last)) {
+        last--;
+      }
+      if (low <= last) {
+        selected.add(
+            new RowRange(
+                low == first ? page.rows.start() : bucketEndRows[low - 1],
+                Math.min(page.rows.end(), bucketEndRows[last])));
+      }
+    }
+    return selected;
   }
 
   long getSizeBytes() {

@@ -48,6 +48,11 @@ public record PrimaryKey(
                 : null));
   }
 
+  /** Returns the key of a table that has a {@link KeyState}; see {@link #hasCanonicalValues}. */
+  public static Optional<PrimaryKey> findCanonicalKey(TableDefinition table) {
+    return findKey(table).filter(PrimaryKey::hasCanonicalValues);
+  }
+
   /** Returns no name for a table without a key. */
   public static List<String> listColumnNames(Map<String, String> options) {
     return options.get(COLUMNS_OPTION) instanceof String names
