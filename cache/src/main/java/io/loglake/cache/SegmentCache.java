@@ -215,7 +215,11 @@ public final class SegmentCache implements AutoCloseable {
     }
     switch (change.operation()) {
       case APPEND -> prefetchFiles(table, change.addedFiles());
-      case COMPACT -> table.addCompaction(change);
+      case COMPACT -> {
+        if (!change.hasDeletionVectors()) {
+          table.addCompaction(change);
+        }
+      }
       case DROP -> {
         table.setOwnedShards(Set.of());
         table.getShards().values().forEach(shard -> shard.setLastQueryMillis(0));

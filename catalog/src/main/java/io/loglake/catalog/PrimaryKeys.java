@@ -50,9 +50,7 @@ public final class PrimaryKeys {
       checkNoKeyOption(options);
       return options;
     }
-    if (TableOptions.parse(tableName, options).hasTopic()) {
-      throw createUnsupportedError("a primary key on a table with a topic");
-    }
+
     if (Set.copyOf(keyNames).size() < keyNames.size()) {
       throw new LogLakeException(
           ErrorCode.DUPLICATE_COLUMN, "The primary key repeats a column: columns=" + keyNames);

@@ -293,17 +293,19 @@ final class CompactionHarness implements AutoCloseable {
             DeletionVectors.readPositions(
                 store, table.getKeyState().findVector(file), ReadPriority.SCAN));
     rows.flip(0, (int) file.rowCount());
-    return readFile(file).gather(rows.stream().toArray(), rows.cardinality());
+    return readFile(table.getDefinition().schema(), file)
+        .gather(rows.stream().toArray(), rows.cardinality());
   }
 
   Batch readFile(DataFile file) {
+    return readFile(getTable().getDefinition().schema(), file);
+  }
+
+  Batch readFile(TableSchema schema, DataFile file) {
     DataFileReader reader = await(DataFileReader.open(store, file, ReadPriority.SCAN));
     return await(
             reader.fetchBuckets(
-                getTable().getDefinition().schema().columns(),
-                BucketRange.ALL,
-                TimeRange.ALL,
-                ReadPriority.SCAN))
+                schema.columns(), BucketRange.ALL, TimeRange.ALL, ReadPriority.SCAN))
         .decodeBatch();
   }
 

@@ -74,13 +74,16 @@ public final class DeletionVectors {
       throw createCorruptionError(vector, "expected format version " + FORMAT_VERSION);
     }
     byte[] bitmap = new byte[Math.toIntExact(Math.ceilDiv(vector.fileRowCount(), Byte.SIZE))];
+    int length;
     try (var decompressor = new ZstdDecompressCtx()) {
-      decompressor.decompressByteArray(
-          bitmap, 0, bitmap.length, content, HEADER_BYTES, content.length - HEADER_BYTES);
+      length =
+          decompressor.decompressByteArray(
+              bitmap, 0, bitmap.length, content, HEADER_BYTES, content.length - HEADER_BYTES);
     } catch (ZstdException exception) {
       throw createCorruptionError(vector, String.valueOf(exception.getMessage()));
     }
-    BitSet positions = BitSet.valueOf(bitmap);
+    // Zstandard may leave other bytes after its output.
+    BitSet positions = BitSet.valueOf(ByteBuffer.wrap(bitmap, 0, length));
     if (positions.cardinality() != vector.rowCount()) {
       throw createCorruptionError(
           vector,

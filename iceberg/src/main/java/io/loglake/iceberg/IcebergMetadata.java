@@ -7,6 +7,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.DeletionVector;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +32,12 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -55,6 +60,7 @@ final class IcebergMetadata {
   static final String BUCKET = "warehouse";
   static final String MANIFEST_LIST_NAME = "manifest-list.avro";
   static final String MANIFEST_NAME = "manifest.avro";
+  static final String DELETE_MANIFEST_NAME = "delete-manifest.avro";
   static final int FORMAT_VERSION = 2;
   private static final int MAX_FILE_COUNT = 1_000_000;
   private static final int AVRO_SYNC_BYTES = 16;
@@ -68,6 +74,11 @@ final class IcebergMetadata {
 
   static String getSnapshotLocation(long tableId, long snapshotId, String name) {
     return getTableLocation(tableId) + "/snapshots/" + snapshotId + "/" + name;
+  }
+
+  /** The size is part of the key, because the object store does not report sizes. */
+  static String getDataLocation(long tableId, long sizeBytes, String signature, String path) {
+    return getTableLocation(tableId) + "/data/" + sizeBytes + signature + "/" + path;
   }
 
   static Schema createSchema(TableSchema schema) {
@@ -139,11 +150,14 @@ final class IcebergMetadata {
   }
 
   /**
-   * Returns the manifest and the manifest list of a snapshot by file name. {@code signer} returns
+   * Returns the manifests and the manifest list of a snapshot by file name. {@code signer} returns
    * the text that follows the size in the location of a data file, given its path.
    */
   static Map<String, byte[]> createManifests(
-      TableSnapshot table, long snapshotId, UnaryOperator<String> signer) {
+      TableSnapshot table,
+      long snapshotId,
+      UnaryOperator<String> signer,
+      PositionDeleteFiles deleteFiles) {
     TableDefinition definition = table.getDefinition();
     List<DataFile> files = table.findFiles(BucketRange.ALL, TimeRange.ALL);
     if (files.size() > MAX_FILE_COUNT) {
@@ -158,32 +172,88 @@ final class IcebergMetadata {
     InMemoryOutputFile manifestList =
         new InMemoryOutputFile(
             getSnapshotLocation(definition.tableId(), snapshotId, MANIFEST_LIST_NAME));
+    InMemoryOutputFile deleteManifest =
+        new InMemoryOutputFile(
+            getSnapshotLocation(definition.tableId(), snapshotId, DELETE_MANIFEST_NAME));
+    PartitionSpec spec = PartitionSpec.builderFor(createSchema(definition.schema())).build();
+    List<DataFile> sortedFiles =
+        files.stream().sorted(Comparator.comparing(DataFile::path)).toList();
+    Map<String, byte[]> contents = new HashMap<>();
     try {
-      var writer =
-          ManifestFiles.write(
-              FORMAT_VERSION,
-              PartitionSpec.builderFor(createSchema(definition.schema())).build(),
-              manifest,
-              snapshotId);
+      var writer = ManifestFiles.write(FORMAT_VERSION, spec, manifest, snapshotId);
       try (writer) {
-        files.stream()
-            .sorted(Comparator.comparing(DataFile::path))
-            .forEach(file -> writer.add(convertFile(definition, file, signer.apply(file.path()))));
+        sortedFiles.forEach(
+            file -> writer.add(convertFile(definition, file, signer.apply(file.path()))));
       }
-      writeManifestList(manifestList, snapshotId, writer.toManifestFile());
+      contents.put(MANIFEST_NAME, replaceSyncMarker(manifest.toByteArray()));
+      List<ManifestFile> manifests = new ArrayList<>(List.of(writer.toManifestFile()));
+      if (!table.getKeyState().deletionVectors().isEmpty()) {
+        var deleteWriter =
+            ManifestFiles.writeDeleteManifest(FORMAT_VERSION, spec, deleteManifest, snapshotId);
+        try (deleteWriter) {
+          for (DataFile file : sortedFiles) {
+            if (table.getKeyState().findVector(file) instanceof DeletionVector vector) {
+              deleteWriter.add(
+                  convertVector(
+                      definition.tableId(),
+                      snapshotId,
+                      file,
+                      signer.apply(file.path()),
+                      vector,
+                      deleteFiles));
+            }
+          }
+        }
+        contents.put(DELETE_MANIFEST_NAME, replaceSyncMarker(deleteManifest.toByteArray()));
+        manifests.add(deleteWriter.toManifestFile());
+      }
+      writeManifestList(manifestList, snapshotId, manifests);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    return Map.of(
-        MANIFEST_NAME,
-        replaceSyncMarker(manifest.toByteArray()),
-        MANIFEST_LIST_NAME,
-        replaceSyncMarker(manifestList.toByteArray()));
+    contents.put(MANIFEST_LIST_NAME, replaceSyncMarker(manifestList.toByteArray()));
+    return contents;
+  }
+
+  /**
+   * Readers match a delete file to its data file by the reference, or by the bounds of its first
+   * column.
+   */
+  private static DeleteFile convertVector(
+      long tableId,
+      long snapshotId,
+      DataFile file,
+      String signature,
+      DeletionVector vector,
+      PositionDeleteFiles deleteFiles) {
+    String dataLocation = getDataLocation(tableId, file.sizeBytes(), signature, file.path());
+    Map<Integer, ByteBuffer> bounds =
+        Map.of(
+            MetadataColumns.DELETE_FILE_PATH.fieldId(),
+            Conversions.toByteBuffer(Types.StringType.get(), dataLocation));
+    return FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
+        .ofPositionDeletes()
+        .withPath(
+            getTableLocation(tableId)
+                + "/deletes/"
+                + snapshotId
+                + "/"
+                + file.sizeBytes()
+                + signature
+                + "/"
+                + file.path())
+        .withFormat(FileFormat.PARQUET)
+        .withFileSizeInBytes(deleteFiles.getContent(vector, dataLocation).length)
+        .withReferencedDataFile(dataLocation)
+        .withMetrics(
+            new Metrics(
+                (long) vector.rowCount(), Map.of(), Map.of(), Map.of(), Map.of(), bounds, bounds))
+        .build();
   }
 
   /** The library's writer of manifest lists is not public. */
-  private static void writeManifestList(OutputFile output, long snapshotId, ManifestFile manifest)
-      throws IOException {
+  private static void writeManifestList(
+      OutputFile output, long snapshotId, List<ManifestFile> manifests) throws IOException {
     Schema schema =
         new Schema(
             Stream.of(
@@ -205,6 +275,21 @@ final class IcebergMetadata {
                     field ->
                         field.equals(ManifestFile.PARTITION_SUMMARIES) ? field : field.asRequired())
                 .toList());
+    try (FileAppender<GenericRecord> appender =
+        Avro.write(output)
+            .schema(schema)
+            .named("manifest_file")
+            .createWriterFunc(DataWriter::create)
+            .meta("format-version", Integer.toString(FORMAT_VERSION))
+            .meta("snapshot-id", Long.toString(snapshotId))
+            .overwrite()
+            .build()) {
+      manifests.forEach(manifest -> appender.add(createListEntry(schema, snapshotId, manifest)));
+    }
+  }
+
+  private static GenericRecord createListEntry(
+      Schema schema, long snapshotId, ManifestFile manifest) {
     List<Object> values =
         List.of(
             manifest.path(),
@@ -226,17 +311,7 @@ final class IcebergMetadata {
     for (int index = 0; index < values.size(); index++) {
       entry.set(index, values.get(index));
     }
-    try (FileAppender<GenericRecord> appender =
-        Avro.write(output)
-            .schema(schema)
-            .named("manifest_file")
-            .createWriterFunc(DataWriter::create)
-            .meta("format-version", Integer.toString(FORMAT_VERSION))
-            .meta("snapshot-id", Long.toString(snapshotId))
-            .overwrite()
-            .build()) {
-      appender.add(entry);
-    }
+    return entry;
   }
 
   private static org.apache.iceberg.DataFile convertFile(
@@ -256,15 +331,8 @@ final class IcebergMetadata {
                     Conversions.toByteBuffer(
                         Types.TimestampType.withoutZone(), millis * MICROS_PER_MILLI))
                 : Map.of();
-    // The size is part of the key, because the object store does not report sizes.
     return DataFiles.builder(PartitionSpec.unpartitioned())
-        .withPath(
-            getTableLocation(table.tableId())
-                + "/data/"
-                + file.sizeBytes()
-                + signature
-                + "/"
-                + file.path())
+        .withPath(getDataLocation(table.tableId(), file.sizeBytes(), signature, file.path()))
         .withFormat(FileFormat.PARQUET)
         .withFileSizeInBytes(file.sizeBytes())
         .withMetrics(

@@ -1,5 +1,6 @@
 package io.loglake.iceberg;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsExchange;
@@ -8,12 +9,14 @@ import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.ReplayProgress;
 import io.loglake.core.Json;
 import io.loglake.core.LogLakeException;
+import io.loglake.core.table.DeletionVector;
 import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableSnapshot;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +38,9 @@ public final class RestCatalogHandler implements HttpHandler {
           "GET " + NAMESPACE_ENDPOINT + "/tables",
           "GET " + NAMESPACE_ENDPOINT + "/tables/{table}",
           "HEAD " + NAMESPACE_ENDPOINT + "/tables/{table}");
+  private static final Duration ERASURE_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration ERASURE_POLL_INTERVAL = Duration.ofMillis(250);
+
   private final Catalog catalog;
   private final S3Credentials credentials;
   private final Function<HttpExchange, S3Credentials.KeyOwner> authenticator;
@@ -160,6 +166,7 @@ public final class RestCatalogHandler implements HttpHandler {
       Set<String> schemaNames,
       S3Credentials.KeyOwner user) {
     String tableName = name.toCatalogName();
+    waitForErasures(tableName, user);
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       TableSnapshot table =
           snapshot
@@ -213,6 +220,33 @@ public final class RestCatalogHandler implements HttpHandler {
               key.id(),
               "s3.secret-access-key",
               key.secret()));
+    }
+  }
+
+  /**
+   * A restricted user cannot read the files that still have the rows of a DELETE, which writers are
+   * about to replace.
+   */
+  private void waitForErasures(String tableName, S3Credentials.KeyOwner user) {
+    long deadlineNanos = System.nanoTime() + ERASURE_TIMEOUT.toNanos();
+    while (hasPendingErasure(tableName, user) && System.nanoTime() - deadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(ERASURE_POLL_INTERVAL);
+    }
+  }
+
+  private boolean hasPendingErasure(String tableName, S3Credentials.KeyOwner user) {
+    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
+      return snapshot
+          .findTable(tableName)
+          .filter(
+              table ->
+                  user.canReadTable(table.getDefinition().tableId())
+                      && user.getFirstReadableSnapshotId(table) > 0)
+          .filter(
+              table ->
+                  table.getKeyState().deletionVectors().values().stream()
+                      .anyMatch(DeletionVector::isErasure))
+          .isPresent();
     }
   }
 }

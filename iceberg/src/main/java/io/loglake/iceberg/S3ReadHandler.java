@@ -17,6 +17,7 @@ import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.DeletionVector;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import java.io.IOException;
@@ -45,7 +46,7 @@ public final class S3ReadHandler implements HttpHandler {
   private static final Pattern KEY =
       Pattern.compile(
           PATH_PREFIX
-              + "(?<tableId>\\d{1,18})/(?:snapshots/(?<snapshotId>\\d{1,18})/(?<name>[a-z.-]+)|data/(?<size>\\d{1,10})(?:-(?<signature>[0-9a-f]+))?/(?<path>tables/\\w+/\\k<tableId>/[\\w-]+\\.parquet))");
+              + "(?<tableId>\\d{1,18})/(?:snapshots/(?<snapshotId>\\d{1,18})/(?<name>[a-z.-]+)|(?:data|deletes/(?<deletesSnapshotId>\\d{1,18}))/(?<size>\\d{1,10})(?:-(?<signature>[0-9a-f]+))?/(?<path>tables/\\w+/\\k<tableId>/[\\w-]+\\.parquet))");
   private static final Pattern RANGE =
       Pattern.compile("bytes=(?:(?<first>\\d{1,18})-(?<last>\\d{1,18})?|-(?<suffix>\\d{1,18}))");
   private static final int PIECE_BYTES = 1 << 20;
@@ -58,6 +59,7 @@ public final class S3ReadHandler implements HttpHandler {
   private final Catalog catalog;
   private final ObjectStore store;
   private final S3Credentials credentials;
+  private final PositionDeleteFiles deleteFiles;
   private final LoadingCache<SnapshotKey, Map<String, MetadataFile>> manifests;
   private final LoadingCache<FileKey, ServedFooter> footers =
       Caffeine.newBuilder()
@@ -91,6 +93,7 @@ public final class S3ReadHandler implements HttpHandler {
     this.catalog = catalog;
     this.store = store;
     this.credentials = credentials;
+    deleteFiles = new PositionDeleteFiles(store);
     manifests =
         Caffeine.newBuilder()
             .maximumWeight(MANIFEST_CACHE_BYTES)
@@ -115,7 +118,8 @@ public final class S3ReadHandler implements HttpHandler {
                     path ->
                         key.minSnapshotId == 0
                             ? ""
-                            : "-" + credentials.signFilePath(path, key.minSnapshotId)),
+                            : "-" + credentials.signFilePath(path, key.minSnapshotId),
+                    deleteFiles),
                 MetadataFile::wrapBytes));
       }
       Collection<SnapshotHistory.Entry> history =
@@ -191,6 +195,10 @@ public final class S3ReadHandler implements HttpHandler {
     }
     TableSnapshot table = getLatestTable(tableId);
     long minSnapshotId = scope.owner().getFirstReadableSnapshotId(table);
+    if (key.group("deletesSnapshotId") != null) {
+      sendContent(exchange, MetadataFile.wrapBytes(createDeleteFile(tableId, key)));
+      return;
+    }
     if (key.group("path") != null) {
       checkNotErased(table, key.group("path"), key.group("signature"), minSnapshotId);
       sendDataFile(
@@ -218,6 +226,28 @@ public final class S3ReadHandler implements HttpHandler {
     if (content == null) {
       throw createNoSuchKey();
     }
+    sendContent(exchange, content);
+  }
+
+  /** The file has only positions, so every reader of the table may have that of any snapshot. */
+  private byte[] createDeleteFile(long tableId, Matcher key) {
+    try (CatalogSnapshot snapshot =
+        catalog.openSnapshot(Long.parseLong(key.group("deletesSnapshotId")))) {
+      String path = key.group("path");
+      DeletionVector vector =
+          snapshot
+              .findTable(tableId)
+              .map(table -> table.getKeyState().deletionVectors().get(path))
+              .orElseThrow(S3ReadHandler::createNoSuchKey);
+      String signature = key.group("signature") == null ? "" : "-" + key.group("signature");
+      return deleteFiles.getContent(
+          vector,
+          IcebergMetadata.getDataLocation(
+              tableId, Long.parseLong(key.group("size")), signature, path));
+    }
+  }
+
+  private void sendContent(HttpExchange exchange, MetadataFile content) throws IOException {
     if (!sendingMetadata.tryReserve(content.heapBytes())) {
       throw new HttpFailure(
           503,
@@ -237,6 +267,14 @@ public final class S3ReadHandler implements HttpHandler {
    */
   private void checkNotErased(
       TableSnapshot latest, String path, @Nullable String signature, long minSnapshotId) {
+    if (minSnapshotId > 0
+        && latest.getKeyState().deletionVectors().get(path) instanceof DeletionVector vector
+        && vector.isErasure()) {
+      throw new HttpFailure(
+          403,
+          "AccessDenied",
+          "A restricted user cannot read a file that still has the rows of a DELETE; load the table again");
+    }
     if (minSnapshotId > 0
         && !MessageDigest.isEqual(
             credentials.signFilePath(path, minSnapshotId).getBytes(StandardCharsets.UTF_8),

@@ -23,11 +23,14 @@ import io.loglake.core.storage.ByteRange;
 import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.DeletionVector;
+import io.loglake.core.table.KeyChange;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
+import io.loglake.format.DeletionVectors;
 import io.loglake.s3.S3ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.FilterOutputStream;
@@ -45,6 +48,7 @@ import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,6 +57,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
@@ -70,6 +76,8 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls both endpoints with the Java clients of Iceberg and of AWS. */
 class EndpointTest {
@@ -631,6 +639,58 @@ class EndpointTest {
 
       isRestricted.set(false);
       assertThat(await(client.readObject(dataKey))).hasSameSizeAs(content);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void omitsTheRowsOfDeletionVectors(boolean restrictsUser) throws IOException {
+    isRestricted.set(restrictsUser);
+    String url = startServer(Duration.ZERO);
+    try (RESTCatalog rest = openRestCatalog(url);
+        S3ObjectStore client = createClient(url, Duration.ZERO)) {
+      DataFile file = getTable().findFiles(BucketRange.ALL, TimeRange.ALL).getFirst();
+      List<Long> storedIds = readIdsInFileOrder(rest.loadTable(EVENTS), client);
+      BitSet positions = new BitSet();
+      positions.set(3, 45);
+      DeletionVector vector =
+          DeletionVectors.writeVector(store, catalog.allocateFilePath(tableId), file, positions, 0);
+      var change =
+          new Catalog.FileChange(
+              getTable().getDefinition(),
+              TableChange.Operation.DELETE,
+              List.of(),
+              List.of(),
+              List.of(),
+              List.of(),
+              null,
+              new KeyChange(0, Map.of(path, vector)));
+      catalog.changeDefinitions(batch -> batch.changeFiles(change));
+
+      assertThat(readIdsInFileOrder(rest.loadTable(EVENTS), client))
+          .isEqualTo(IntStream.of(0, 1, 2, 45, 46, 47).mapToObj(storedIds::get).toList());
+    }
+  }
+
+  private List<Long> readIdsInFileOrder(Table table, S3ObjectStore client) throws IOException {
+    Consumer<String> downloader =
+        location ->
+            ((InMemoryFileIO) table.io())
+                .addFile(
+                    location, await(client.readObject(location.replace("s3://warehouse/", ""))));
+    downloader.accept(table.currentSnapshot().manifestListLocation());
+    table
+        .currentSnapshot()
+        .allManifests(table.io())
+        .forEach(manifest -> downloader.accept(manifest.path()));
+    try (var tasks = table.newScan().planFiles()) {
+      for (var task : tasks) {
+        downloader.accept(task.file().location());
+        task.deletes().forEach(deleteFile -> downloader.accept(deleteFile.location()));
+      }
+    }
+    try (var rows = IcebergGenerics.read(table).build()) {
+      return Streams.stream(rows).map(row -> (Long) row.getField("id")).toList();
     }
   }
 

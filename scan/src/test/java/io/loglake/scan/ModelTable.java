@@ -21,12 +21,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -74,6 +76,7 @@ final class ModelTable implements AutoCloseable {
   private final Set<Long> usedTimes = new HashSet<>();
 
   private final long[][] sessions = new long[30][];
+  private final Map<Map<Field, Object>, Long> offsetsByRow = new IdentityHashMap<>();
   private int nextFieldId = Column.FIRST_USER_FIELD_ID;
   private long nextOffset;
   private long nowMillis = START_MILLIS;
@@ -144,6 +147,27 @@ final class ModelTable implements AutoCloseable {
                               && user % 10 == userRemainder))
               .toList();
       commitRows(Operation.DELETE, file.level(), keptRows, List.of(file));
+    }
+  }
+
+  /**
+   * Adds single rows, and all rows of some sessions, to the deletion vectors of about half of the
+   * files.
+   */
+  void markDeletedRows() {
+    int sessionRemainder = random.nextInt(10);
+    for (DataFile file : drawFiles()) {
+      Map<Boolean, List<Map<Field, Object>>> rows =
+          rowsByFile.get(file).stream()
+              .collect(
+                  Collectors.partitioningBy(
+                      row ->
+                          random.nextInt(20) == 0
+                              || (Long) row.get(Field.SESSION) % 10 == sessionRemainder));
+      rowsByFile.put(file, rows.get(false));
+      table.markDeletedRows(
+          file,
+          rows.get(true).stream().map(offsetsByRow::get).collect(Collectors.toSet())::contains);
     }
   }
 
@@ -219,6 +243,7 @@ final class ModelTable implements AutoCloseable {
       Operation operation, int level, List<Map<Field, Object>> rows, List<DataFile> removedFiles) {
     List<List<Object>> values = new ArrayList<>();
     for (Map<Field, Object> row : rows) {
+      offsetsByRow.put(row, nextOffset);
       values.add(
           Stream.concat(
                   Arrays.stream(Field.values()).map(row::get),

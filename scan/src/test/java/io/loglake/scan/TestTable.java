@@ -1,5 +1,6 @@
 package io.loglake.scan;
 
+import com.google.common.collect.Lists;
 import io.loglake.cache.segment.BackgroundReadContext;
 import io.loglake.cache.segment.ReadContext;
 import io.loglake.cache.stored.SegmentEncoder;
@@ -10,6 +11,8 @@ import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.DeletionVector;
+import io.loglake.core.table.KeyState;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
@@ -28,6 +31,7 @@ import io.loglake.engine.memory.SimpleQueryContext;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.DataFileWriter;
+import io.loglake.format.DeletionVectors;
 import io.loglake.format.EncodedFile;
 import io.loglake.format.RowSorter;
 import io.loglake.scan.streaming.StreamingPolicy;
@@ -39,11 +43,14 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,8 +77,21 @@ final class TestTable implements AutoCloseable {
   private final AtomicInteger fileCount = new AtomicInteger();
   private volatile Snapshot latest;
 
-  record Snapshot(TableSchema schema, long version, long erasureVersion, List<DataFile> files)
+  record Snapshot(
+      TableSchema schema,
+      long version,
+      long erasureVersion,
+      List<DataFile> files,
+      KeyState keyState)
       implements TableSnapshot {
+    Snapshot(TableSchema schema, long version, long erasureVersion, List<DataFile> files) {
+      this(schema, version, erasureVersion, files, KeyState.EMPTY);
+    }
+
+    @Override
+    public KeyState getKeyState() {
+      return keyState;
+    }
 
     @Override
     public TableDefinition getDefinition() {
@@ -208,6 +228,8 @@ final class TestTable implements AutoCloseable {
   }
 
   void commitChange(Operation operation, List<DataFile> added, List<DataFile> removed) {
+    Map<String, DeletionVector> vectors = new HashMap<>(latest.keyState.deletionVectors());
+    boolean hasVectors = vectors.keySet().removeAll(Lists.transform(removed, DataFile::path));
     latest =
         new Snapshot(
             schema,
@@ -215,8 +237,42 @@ final class TestTable implements AutoCloseable {
             operation.erasesRows() ? latest.version + 1 : latest.erasureVersion,
             Stream.concat(
                     latest.files.stream().filter(file -> !removed.contains(file)), added.stream())
-                .toList());
-    service.applyChange(new TableChange(TABLE_ID, latest.version, operation, added, removed));
+                .toList(),
+            new KeyState(latest.version + 1, vectors, List.of(), List.of()));
+    service.applyChange(
+        new TableChange(TABLE_ID, latest.version, operation, added, removed, hasVectors));
+  }
+
+  /**
+   * Adds the rows of {@code file} whose source offset passes {@code offsetFilter} to its deletion
+   * vector.
+   */
+  void markDeletedRows(DataFile file, LongPredicate offsetFilter) {
+    long[] offsets =
+        ((LongVector)
+                readRows(List.of(file), Shard.of(BucketRange.ALL))
+                    .getFirst()
+                    .getColumn(schema.getColumnIndex(Column.SOURCE_OFFSET.fieldId())))
+            .values();
+    BitSet positions =
+        DeletionVectors.readPositions(
+                store, latest.keyState.findVector(file), ObjectStore.ReadPriority.SCAN)
+            .join();
+    IntStream.range(0, (int) file.rowCount())
+        .filter(row -> offsetFilter.test(offsets[row]))
+        .forEach(positions::set);
+    Map<String, DeletionVector> vectors = new HashMap<>(latest.keyState.deletionVectors());
+    vectors.put(
+        file.path(),
+        DeletionVectors.writeVector(
+            store, "data/" + fileCount.incrementAndGet() + ".parquet", file, positions, 0));
+    latest =
+        new Snapshot(
+            schema,
+            latest.version + 1,
+            latest.erasureVersion,
+            latest.files,
+            new KeyState(latest.version + 1, vectors, List.of(), List.of()));
   }
 
   void alterSchema(TableSchema newSchema) {

@@ -5,6 +5,7 @@ import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.segment.Segment;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.KeyState;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableSnapshot;
@@ -204,7 +205,8 @@ public final class ShardCache {
       view =
           createView(
               key,
-              shard.stripeCount() == 1 ? files : files.stream().filter(this::overlaps).toList());
+              shard.stripeCount() == 1 ? files : files.stream().filter(this::overlaps).toList(),
+              snapshot.getKeyState());
     }
     view.setLastUseMillis(table.getClock().millis());
     return view;
@@ -342,7 +344,7 @@ public final class ShardCache {
         set -> set.segments.forEach(segment -> table.getBlocks().dropGroup(segment.getBlocks())));
   }
 
-  private synchronized ShardView createView(ViewKey key, List<DataFile> files) {
+  private synchronized ShardView createView(ViewKey key, List<DataFile> files, KeyState keyState) {
     ShardView view = views.get(key);
     if (view != null) {
       return view;
@@ -351,7 +353,7 @@ public final class ShardCache {
     List<FileSet> reusedSets = uncovered == null ? List.of() : compactedCover.sets;
     List<DataFile> otherFiles = uncovered == null ? files : uncovered;
     if (key.allowsReplacedFiles) {
-      view = createViewOfReplacedFiles(otherFiles, reusedSets, new HashSet<>());
+      view = createViewOfReplacedFiles(otherFiles, keyState, reusedSets, new HashSet<>());
     }
     if (view == null) {
       List<FileSet> cover = coverFiles(otherFiles);
@@ -377,12 +379,18 @@ public final class ShardCache {
    * there are none. No published set can supply the {@code unusablePaths}, to which this adds.
    */
   private @Nullable ShardView createViewOfReplacedFiles(
-      List<DataFile> files, List<FileSet> reusedSets, Set<String> unusablePaths) {
+      List<DataFile> files,
+      KeyState keyState,
+      List<FileSet> reusedSets,
+      Set<String> unusablePaths) {
     Map<String, DataFile> uncovered = indexFiles(files);
     boolean hasReplacedFiles = false;
     for (TableChange compaction : table.getCompactionsNewestFirst()) {
       List<DataFile> outputs = compaction.addedFiles().stream().filter(this::overlaps).toList();
-      if (outputs.stream().allMatch(file -> uncovered.containsKey(file.path()))
+      // The inputs still have the rows that were deleted from the outputs.
+      if (outputs.stream()
+              .allMatch(
+                  file -> uncovered.containsKey(file.path()) && keyState.findVector(file) == null)
           && outputs.stream().anyMatch(file -> !publishedCountByPath.containsKey(file.path()))
           && compaction.removedFiles().stream()
               .map(DataFile::path)
@@ -401,7 +409,7 @@ public final class ShardCache {
     List<FileSet> cover = coverWithPublishedSets(uncovered);
     if (unusablePaths.addAll(Sets.difference(uncovered.keySet(), indexFiles(files).keySet()))) {
       // The inputs of the other compactions may be the only reachable copy of their rows.
-      return createViewOfReplacedFiles(files, reusedSets, unusablePaths);
+      return createViewOfReplacedFiles(files, keyState, reusedSets, unusablePaths);
     }
     List<FileSet> newSets = packFiles(uncovered.values());
     newSets.forEach(this::markPublished);

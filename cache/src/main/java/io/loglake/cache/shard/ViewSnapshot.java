@@ -2,6 +2,7 @@ package io.loglake.cache.shard;
 
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.KeyState;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
@@ -10,7 +11,8 @@ import java.util.List;
 import java.util.Map;
 
 /** A table of only the file sets of {@code view}, over which a scan computes a partial result. */
-public record ViewSnapshot(TableDefinition definition, ShardView view) implements TableSnapshot {
+public record ViewSnapshot(TableDefinition definition, KeyState keyState, ShardView view)
+    implements TableSnapshot {
   @Override
   public TableDefinition getDefinition() {
     return definition;
@@ -28,8 +30,13 @@ public record ViewSnapshot(TableDefinition definition, ShardView view) implement
   }
 
   @Override
+  public KeyState getKeyState() {
+    return keyState;
+  }
+
+  @Override
   public long getRowCount() {
-    return view.listFiles(_ -> true).stream().mapToLong(DataFile::rowCount).sum();
+    return view.listFiles(_ -> true).stream().mapToLong(keyState::countLiveRows).sum();
   }
 
   @Override

@@ -12,12 +12,15 @@ import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.DeletionVector;
 import io.loglake.core.table.TimeRange;
 import io.loglake.format.DataFileReader;
+import io.loglake.format.DeletionVectors;
 import io.loglake.format.DictionaryCache;
 import io.loglake.format.RowRange;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,12 +40,16 @@ public final class FileReaders {
   /** Covers the further attempts of a query whose streamed read has failed. */
   private static final Duration UNREACHABLE_TIMEOUT = Duration.ofMinutes(1);
 
+  /** Most deletion vectors are soon replaced, and cached segments keep what they need of one. */
+  private static final Duration DELETIONS_IDLE_TIMEOUT = Duration.ofSeconds(30);
+
   private final Cache<String, Boolean> unreachablePaths =
       Caffeine.newBuilder().expireAfterWrite(UNREACHABLE_TIMEOUT).build();
   private final ObjectStore store;
   private final long heapBytes;
   private final AsyncCache<String, OpenFile> openFiles;
   private final DictionaryCache dictionaries;
+  private final AsyncCache<String, BitSet> deletedRowsByPath;
 
   /** {@code sliceByColumn} has the reads of {@link #prefetchSlice}. */
   private record OpenFile(
@@ -63,6 +70,12 @@ public final class FileReaders {
     this.heapBytes = heapBytes;
     dictionaries = new DictionaryCache(heapBytes);
     this.store = UnreadableFileException.wrapStore(store);
+    deletedRowsByPath =
+        Caffeine.newBuilder()
+            .maximumWeight(heapBytes / 2)
+            .expireAfterAccess(DELETIONS_IDLE_TIMEOUT)
+            .<String, BitSet>weigher((path, rows) -> path.length() + rows.size() / Byte.SIZE)
+            .buildAsync();
     openFiles =
         Caffeine.newBuilder()
             .maximumWeight(heapBytes)
@@ -79,6 +92,13 @@ public final class FileReaders {
   /** {@code file} must {@link SegmentEncoder#hasSegment have a stored segment}. */
   public CompletableFuture<StoredSegment> openSegment(DataFile file) {
     return openFile(file).thenApply(OpenFile::segment);
+  }
+
+  /** Returns the positions of {@code vector}, which must not be changed. */
+  public CompletableFuture<BitSet> readDeletedRows(DeletionVector vector) {
+    return deletedRowsByPath
+        .get(vector.path(), (_, _) -> DeletionVectors.readPositions(store, vector, INDEX_PRIORITY))
+        .copy();
   }
 
   /** Fails if the footer of {@code file} cannot be read now, even if a reader is open. */
@@ -116,6 +136,7 @@ public final class FileReaders {
   /** Weighs the readers again; they grow as they read indexes and pages. */
   public void updateWeights() {
     unreachablePaths.cleanUp();
+    deletedRowsByPath.synchronous().cleanUp();
     openFiles.asMap().keySet().forEach(this::updateWeight);
     dictionaries.setLimitBytes(
         Math.max(heapBytes / 2, heapBytes - CacheWeights.getWeight(openFiles.synchronous())));
@@ -149,7 +170,9 @@ public final class FileReaders {
   }
 
   public long getSizeBytes() {
-    return CacheWeights.getWeight(openFiles.synchronous()) + dictionaries.getSizeBytes();
+    return CacheWeights.getWeight(openFiles.synchronous())
+        + CacheWeights.getWeight(deletedRowsByPath.synchronous())
+        + dictionaries.getSizeBytes();
   }
 
   public void closeReader(DataFile file) {

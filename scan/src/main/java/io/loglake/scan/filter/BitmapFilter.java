@@ -60,12 +60,16 @@ public final class BitmapFilter implements RowFilter {
 
   /** Finds all rows of {@code column} that have one of {@code codes}. */
   private static Block buildBlock(SegmentReader reader, FixedColumn column, IntegerSet codes) {
-    Selection allRows = Selection.selectAll(reader.getRuns());
-    long[] rows = allRows.createRowBitmap(reader);
+    long[] rows = Selection.selectAll(reader.getRuns()).createRowBitmap(reader);
     StoredValueScan.restrictRowsOnce(reader, column, codes, rows);
-    Selection selection = allRows.selectRows(rows, reader);
+    return createBlock(reader, new long[0], rows);
+  }
+
+  /** {@code rows} is a subset of a result of {@link Selection#createRowBitmap}. */
+  static Block createBlock(SegmentReader reader, long[] header, long[] rows) {
+    Selection selection = Selection.selectAll(reader.getRuns()).selectRows(rows, reader);
     return Block.create(
-        new long[0],
+        header,
         MemorySegment.ofArray(selection.getAnyRuns()),
         MemorySegment.ofArray(selection.getAllRuns()),
         MemorySegment.ofArray(rows));

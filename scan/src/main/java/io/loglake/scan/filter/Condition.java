@@ -1,5 +1,6 @@
 package io.loglake.scan.filter;
 
+import com.google.common.base.Preconditions;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
@@ -7,6 +8,8 @@ import io.loglake.cache.dictionary.ValueDictionary;
 import io.loglake.cache.segment.IndexType;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.KeyState;
+import io.loglake.core.type.DataType;
 import io.loglake.core.type.TypeKind;
 import io.loglake.engine.expression.Evaluator;
 import io.loglake.engine.expression.ExpressionCompiler;
@@ -41,6 +44,7 @@ public final class Condition {
   final Expression predicate;
   final boolean isDeterministic;
   private final boolean isInWhereClause;
+  private final @Nullable LiveRows liveRows;
   private final List<Column> columns;
   private final @Nullable Set<@Nullable Object> values;
   private final BlockName name;
@@ -59,6 +63,29 @@ public final class Condition {
       List<Column> scanColumns,
       Expression predicate,
       boolean isInWhereClause) {
+    this(context, scanColumns, predicate, isInWhereClause, null);
+  }
+
+  /**
+   * Returns the condition that a row is in no deletion vector of {@code keyState}. It has no column
+   * and no name, so no index of a segment can stand for it.
+   */
+  public static Condition createForLiveRows(FilterContext context, KeyState keyState) {
+    return new Condition(
+        context,
+        List.of(),
+        new Expression.Literal(1L, DataType.BOOLEAN),
+        true,
+        new LiveRows(keyState));
+  }
+
+  private Condition(
+      FilterContext context,
+      List<Column> scanColumns,
+      Expression predicate,
+      boolean isInWhereClause,
+      @Nullable LiveRows liveRows) {
+    this.liveRows = liveRows;
     this.context = context;
     this.isInWhereClause = isInWhereClause;
     List<Integer> indexes = Expressions.findColumns(predicate).stream().boxed().toList();
@@ -68,7 +95,7 @@ public final class Condition {
             predicate,
             reference -> new ColumnReference(indexes.indexOf(reference.index()), reference.type()));
     values = columns.size() == 1 ? Comparisons.extractValues(this.predicate, 0) : null;
-    isDeterministic = Expressions.isDeterministic(predicate);
+    isDeterministic = liveRows == null && Expressions.isDeterministic(predicate);
     name =
         BlockName.of(
             columns.stream().map(Column::fieldId).toList(),
@@ -99,6 +126,7 @@ public final class Condition {
   }
 
   public Evaluator getEvaluator() {
+    Preconditions.checkState(liveRows == null, "Deletion vectors have no expression");
     if (evaluator == null) {
       evaluator = ExpressionCompiler.compile(predicate);
     }
@@ -148,6 +176,9 @@ public final class Condition {
    * Returns a filter from the key order, a run index or a cached bitmap, or null. It never fails.
    */
   @Nullable RowFilter tryBindIndex(SegmentReader reader) {
+    if (liveRows != null) {
+      return liveRows.bindSegment(reader);
+    }
     if (columns.size() == 1
         && columns.getFirst().fieldId() == context.table().getSchema().bucketFieldId()) {
       if (Comparisons.isNotNullTest(predicate)) {

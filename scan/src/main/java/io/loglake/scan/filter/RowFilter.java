@@ -4,6 +4,25 @@ import io.loglake.cache.block.Prefetcher;
 
 /** A predicate bound to one segment. It answers per run where it can, and per row otherwise. */
 public interface RowFilter {
+  /** Also replaces a filter whose result a bitmap of runs has in full. */
+  RowFilter ALL_ROWS = new AllRows();
+
+  /** Rejects no row. */
+  record AllRows() implements RowFilter {
+    @Override
+    public void restrictRuns(long[] anyRuns, long[] allRuns) {}
+
+    @Override
+    public long matchRows(int run, int offset) {
+      return -1;
+    }
+
+    @Override
+    public boolean hasRowWords() {
+      return true;
+    }
+  }
+
   /**
    * Clears the bit in {@code anyRuns} of each run without a matching row, and the bit in {@code
    * allRuns} of each run that may have a row that does not match. Runs outside {@code anyRuns} may

@@ -29,22 +29,6 @@ public final class Selection {
   /** Fills the bitmaps of runs of a result of {@link #selectRows}, once they are needed. */
   private @Nullable Runnable runMarker;
 
-  /** Replaces a filter whose result the bitmap of runs has in full. */
-  private record WholeRuns() implements RowFilter {
-    @Override
-    public void restrictRuns(long[] anyRuns, long[] allRuns) {}
-
-    @Override
-    public long matchRows(int run, int offset) {
-      return -1;
-    }
-
-    @Override
-    public boolean hasRowWords() {
-      return true;
-    }
-  }
-
   private Selection(
       Runs runs,
       RowFilter[] filters,
@@ -168,6 +152,9 @@ public final class Selection {
   }
 
   public Selection restrict(RowFilter filter) {
+    if (filter instanceof RowFilter.AllRows) {
+      return this;
+    }
     ensureRunBitmaps();
     long[] any = anyRuns.clone();
     long[] all = anyRuns.clone();
@@ -183,7 +170,8 @@ public final class Selection {
     }
 
     RowFilter[] combined = Arrays.copyOf(filters, filters.length + 1);
-    combined[filters.length] = partialRuns != 0 || filter.hasRowWords() ? filter : new WholeRuns();
+    combined[filters.length] =
+        partialRuns != 0 || filter.hasRowWords() ? filter : RowFilter.ALL_ROWS;
     return new Selection(runs, combined, clip, any, all, uncertain);
   }
 

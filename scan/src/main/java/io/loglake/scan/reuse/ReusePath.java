@@ -105,12 +105,18 @@ public final class ReusePath {
                 || (!set.isFresh()
                     && set.getEstimatedRowCount() >= MIN_SET_ROWS
                     && !(needsUncachedRows && scope.table().isRecent(set.getMaxTimeMillis())));
+    // A stored result has all rows of its files.
+    Predicate<FileSet> isUnchanged =
+        set -> scope.snapshot().getKeyState().selectVectors(set.getFiles()).isEmpty();
     List<ShardParts> shards =
         scope.shards().stream()
             .map(
                 shard ->
                     ShardParts.divideView(
-                        shard, scope.table().getView(scope.snapshot(), shard), times, isCandidate))
+                        shard,
+                        scope.table().getView(scope.snapshot(), shard),
+                        times,
+                        isCandidate.and(isUnchanged)))
             .toList();
     double maxBytesPerRow =
         isForced ? Double.MAX_VALUE : computeSizeLimit(scope, aggregate, shards);
@@ -165,7 +171,9 @@ public final class ReusePath {
 
   private PlanSource createSource(ScanScope scope, Shard shard, List<FileSet> sets) {
     ShardView view = new ShardView(scope.table().getShard(shard), sets, false);
-    return sourceFactory.apply(new ViewSnapshot(scope.snapshot().getDefinition(), view), shard);
+    return sourceFactory.apply(
+        new ViewSnapshot(scope.snapshot().getDefinition(), scope.snapshot().getKeyState(), view),
+        shard);
   }
 
   /**

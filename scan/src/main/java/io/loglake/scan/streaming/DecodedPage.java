@@ -69,6 +69,18 @@ final class DecodedPage {
     return selectedCount == 0;
   }
 
+  /** {@code removedRows} has positions in the whole page. */
+  void removeRows(BitSet removedRows) {
+    if (!removedRows.isEmpty()) {
+      int count = 0;
+      for (int index = 0; index < selectedCount; index++) {
+        positions[count] = positions[index];
+        count += removedRows.get(positions[index]) ? 0 : 1;
+      }
+      selectedCount = count;
+    }
+  }
+
   void retainTimes(PageSplit split) {
     LongVector times = (LongVector) viewColumn(PageScan.TIME_INDEX);
     int count = 0;

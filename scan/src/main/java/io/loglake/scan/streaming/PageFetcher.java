@@ -8,6 +8,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.DeletionVector;
 import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.QueryContext;
 import io.loglake.engine.memory.QueryContext.Counter;
@@ -17,6 +18,7 @@ import io.loglake.format.FetchedRows;
 import io.loglake.format.RowRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Fetches the compressed pages of a split, file by file, with bounded read-ahead. */
 final class PageFetcher implements AutoCloseable {
   private static final int READ_AHEAD_COUNT = 4;
+  private static final BitSet NO_ROWS = new BitSet();
 
   /** The stored size of all columns of the rows of one request, which bounds the response. */
   private static final long MAX_REQUEST_BYTES = 4 << 20;
@@ -44,9 +47,12 @@ final class PageFetcher implements AutoCloseable {
   private final Deque<CompletableFuture<List<Request>>> indexReads = new ArrayDeque<>();
   private final Deque<Request> unsentRequests = new ArrayDeque<>();
   private final Deque<CompletableFuture<FetchedRows>> responses = new ArrayDeque<>();
-  private final Deque<FetchedRows> pages = new ArrayDeque<>();
-  private final Deque<DataFile> responseFiles = new ArrayDeque<>();
+  private final Deque<Page> pages = new ArrayDeque<>();
+  private final Deque<Request> sentRequests = new ArrayDeque<>();
   private boolean needsTimeFilter;
+
+  /** The rows of the split's buckets in one page, and the deleted rows of that whole page. */
+  record Page(FetchedRows rows, BitSet deletedRows) {}
 
   private record Request(DataFileReader reader, List<RowRange> rows, long dictionaryBytes) {}
 
@@ -63,8 +69,8 @@ final class PageFetcher implements AutoCloseable {
     files = split.listFiles(scan.scope.snapshot()).iterator();
   }
 
-  /** Returns the rows of the split's buckets in the next page, or null after the last. */
-  @Nullable FetchedRows readPage() {
+  /** Returns null after the last page. */
+  @Nullable Page readPage() {
     context.checkCanceled();
     while (pages.isEmpty()) {
       sendRequests();
@@ -72,14 +78,33 @@ final class PageFetcher implements AutoCloseable {
         return null;
       }
       FetchedRows rows = context.await(responses.remove());
-      needsTimeFilter = !split.containsTimes(responseFiles.remove().times());
+      Request request = sentRequests.remove();
+      needsTimeFilter = !split.containsTimes(request.reader.getFile().times());
       memory.updateUsage(
           rows.getFetchedBytes() * (1 + responses.size()) + rows.getDictionaryBytes());
       context.addCount(Counter.REMOTE_BYTES, rows.getFetchedBytes());
       context.addCount(Counter.ROWS_SCANNED, rows.getRowCount());
-      pages.addAll(rows.withColumns(storedColumns).splitByPage());
+      addPages(request, rows.withColumns(storedColumns).splitByPage());
     }
     return pages.remove();
+  }
+
+  private void addPages(Request request, List<FetchedRows> fetchedPages) {
+    if (!(scan.scope.snapshot().getKeyState().findVector(request.reader.getFile())
+        instanceof DeletionVector vector)) {
+      fetchedPages.forEach(rows -> pages.add(new Page(rows, NO_ROWS)));
+      return;
+    }
+    BitSet deletedRows = context.await(scan.scope.table().getReaders().readDeletedRows(vector));
+    int rowCount = 0;
+    for (FetchedRows rows : fetchedPages) {
+      List<RowRange> rowsInPage = rows.getRowsInPage();
+      int pageStart =
+          SourceRows.sliceRows(request.rows, rowCount, rowCount + 1).getFirst().start()
+              - rowsInPage.getFirst().start();
+      pages.add(new Page(rows, deletedRows.get(pageStart, pageStart + rowsInPage.getLast().end())));
+      rowCount += rows.getRowCount();
+    }
   }
 
   /** Returns whether the last page may have rows whose time is not in the split. */
@@ -99,7 +124,7 @@ final class PageFetcher implements AutoCloseable {
       if (unsentRequests.peek() instanceof Request request) {
         if (request.dictionaryBytes > MAX_READ_AHEAD_DICTIONARY_BYTES
             && !responses.isEmpty()
-            && !request.reader.getFile().equals(responseFiles.getLast())) {
+            && !request.reader.getFile().equals(sentRequests.getLast().reader.getFile())) {
           return;
         }
         unsentRequests.remove();
@@ -108,7 +133,7 @@ final class PageFetcher implements AutoCloseable {
                 request.reader.getFile(),
                 request.reader.fetchRows(
                     listColumns(request.reader.getFile()), request.rows, ReadPriority.SCAN)));
-        responseFiles.add(request.reader.getFile());
+        sentRequests.add(request);
       } else if (indexReads.isEmpty()) {
         return;
       } else {

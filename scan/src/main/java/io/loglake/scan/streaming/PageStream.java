@@ -4,6 +4,7 @@ import io.loglake.cache.source.PageDecoder;
 import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.BatchStream;
 import io.loglake.format.FetchedRows;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,9 @@ final class PageStream implements BatchStream {
 
   @Override
   public @Nullable Batch readBatch() {
-    while (fetcher.readPage() instanceof FetchedRows rows) {
+    while (fetcher.readPage() instanceof PageFetcher.Page(FetchedRows rows, BitSet deletedRows)) {
       page.setRows(rows);
+      page.removeRows(deletedRows);
       if (fetcher.needsTimeFilter()) {
         page.retainTimes(split);
       }

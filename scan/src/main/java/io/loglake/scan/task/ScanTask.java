@@ -9,6 +9,7 @@ import io.loglake.cache.shard.TableCache;
 import io.loglake.core.CpuAccount;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.KeyState;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
@@ -29,6 +30,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that one pipeline reads from some shards of a snapshot. Not thread-safe. */
@@ -62,11 +64,27 @@ public final class ScanTask implements FilterContext.Provider {
     predicates = read.predicates();
     shards = scope.shards().stream().filter(shard -> predicates.canMatch(shard.buckets())).toList();
     filterContext = new FilterContext(table, dictionaries, context, resources.dictionaryMatches);
+    // No other condition may raise an error for a deleted row.
     conditions =
-        Comparisons.mergeBounds(predicates.residual()).stream()
-            .map(conjunct -> createCondition(conjunct, true))
+        Stream.concat(
+                hasDeletedRows()
+                    ? Stream.of(Condition.createForLiveRows(filterContext, snapshot.getKeyState()))
+                    : Stream.empty(),
+                Comparisons.mergeBounds(predicates.residual()).stream()
+                    .map(conjunct -> createCondition(conjunct, true)))
             .toList();
     splitLoader = new SplitLoader(this);
+  }
+
+  private boolean hasDeletedRows() {
+    KeyState keyState = snapshot.getKeyState();
+    return !keyState.deletionVectors().isEmpty()
+        && shards.stream()
+            .anyMatch(
+                shard ->
+                    !keyState
+                        .selectVectors(snapshot.findFiles(shard.buckets(), predicates.times()))
+                        .isEmpty());
   }
 
   private Condition createCondition(Expression predicate, boolean isInWhereClause) {
