@@ -91,7 +91,7 @@ record JobPlan(
    * Returns whether queries or ingest wait for this job: level-0 files are the costly ones to read.
    */
   boolean isUrgent() {
-    return outputLevel < CompactionPolicy.INDEXED_LEVEL && !isCopy();
+    return outputLevel < CompactionPolicy.INDEXED_LEVEL;
   }
 
   /** Splitting a small job by time would only make small files; level-1 files are already split. */

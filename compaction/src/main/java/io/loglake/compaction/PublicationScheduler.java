@@ -75,7 +75,7 @@ final class PublicationScheduler {
               failure == null ? "committed" : "failed")
           .increment();
       if (failure != null) {
-        
+
         LOGGER.warn(
             "Staged records were not published: tableId={}, cause={}",
             tableId,
