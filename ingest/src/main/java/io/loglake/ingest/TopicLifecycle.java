@@ -14,8 +14,6 @@ import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,9 +114,8 @@ public final class TopicLifecycle {
       new TrimLock(catalog, topic.name()).addTableCreation(batch);
     }
     boolean wasRenamed = batch.findProperty(getRenameKey(table)).isPresent();
-    boolean hasAmbiguousDrop = wasRenamed && hasRecordsOfAmbiguousDrop(table, topic, batch);
-    // An ambiguous drop keeps the key, which leads to it from the dropped table's last name.
-    if (wasRenamed && !hasAmbiguousDrop) {
+    var legacyDrops = new LegacyDrops(catalog, table, topic, batch, wasRenamed);
+    if (wasRenamed && !legacyDrops.needsRenameKey()) {
       batch.setProperty(getRenameKey(table), null);
     }
     if (wasRenamed
@@ -126,17 +123,8 @@ public final class TopicLifecycle {
         && !table.options().containsKey(TableOptions.KAFKA_TOPIC)) {
       requireUnsharedTopic(table, batch);
     }
-    if (hasAmbiguousDrop && options.start() == null) {
-      throw new LogLakeException(
-          ErrorCode.INVALID_PARAMETER_VALUE,
-          "Table %s needs the option kafka_start, because an earlier version ran a DROP TABLE that may have concerned the table that was renamed from %s and has read topic %s. Use 'earliest' to read that table's records again, or 'latest' to skip them"
-              .formatted(table.name(), table.name(), topic.name()));
-    }
-    if (options.start() == null && hasRecordsUnderFormerName(table, topic, batch)) {
-      throw new LogLakeException(
-          ErrorCode.INVALID_PARAMETER_VALUE,
-          "Table %s needs the option kafka_start, because an earlier version may have dropped a table that was renamed to %s and has read topic %s. Use 'earliest' to read that table's records again, or 'latest' to skip them"
-              .formatted(table.name(), table.name(), topic.name()));
+    if (options.start() == null) {
+      legacyDrops.requireKnownStart();
     }
     if (options.start() == null
         && (hasRecordsOfUnknownTable(topic, wasRenamed, batch)
@@ -180,75 +168,7 @@ public final class TopicLifecycle {
     batch.setProperty(getRenameKey(renamed), null);
   }
 
-  /**
-   * Returns whether an earlier version stored {@link DroppedRecords} under the name of {@code
-   * table} for a table that still exists, or that may have been dropped under another name.
-   */
-  private boolean hasRecordsOfAmbiguousDrop(
-      TableDefinition table, SourceTopics.Topic topic, DefinitionBatch batch) {
-    try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
-      return DroppedRecords.findUnconfirmedRecords(batch, table)
-          .filter(dropped -> dropped.topicId().equals(topic.topicId()))
-          .map(DroppedRecords::tableId)
-          .filter(
-              tableId ->
-                  snapshot.findTable(tableId).isPresent()
-                      || Collections.frequency(DroppedRecords.listTableIds(batch, topic), tableId)
-                          > 1
-                      || !hasRenamedSuccessor(table, tableId, batch))
-          .isPresent();
-    }
-  }
-
-  /** Returns whether the table that left the name of {@code table} took it after the drop. */
-  private static boolean hasRenamedSuccessor(
-      TableDefinition table, long droppedTableId, DefinitionBatch batch) {
-    return batch.listTables().stream()
-        .filter(other -> !other.name().equals(table.name()))
-        .filter(other -> TableOptions.parse(other).start() == null)
-        .filter(other -> SourceTopics.getTopicName(other).equals(SourceTopics.getTopicName(table)))
-        .map(other -> InheritedStart.readStart(batch, other).droppedRecords())
-        .anyMatch(dropped -> dropped != null && dropped.tableId() == droppedTableId);
-  }
-
-  /**
-   * Returns whether an earlier version may have renamed a table to the name of {@code table} and
-   * dropped it in one transaction, which stored its {@link DroppedRecords} under its former name.
-   */
-  private boolean hasRecordsUnderFormerName(
-      TableDefinition table, SourceTopics.Topic topic, DefinitionBatch batch) {
-    DroppedRecords own = InheritedStart.readStart(batch, table).findDroppedRecords(topic.topicId());
-    Map<Integer, Long> startOffsets = own == null ? Map.of() : own.endOffsets();
-    for (String formerName : listFormerNames(table, batch)) {
-      TableDefinition former = TableDefinitions.renameTable(table, formerName);
-      if (DroppedRecords.findUnconfirmedRecords(batch, former).stream()
-              .filter(dropped -> batch.findTable(dropped.tableId()).isEmpty())
-              .flatMap(dropped -> dropped.endOffsets().entrySet().stream())
-              .anyMatch(end -> end.getValue() > startOffsets.getOrDefault(end.getKey(), 0L))
-          && hasRecordsOfAmbiguousDrop(former, topic, batch)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Returns the names from which one or more renames lead to the name of {@code table}. */
-  private static List<String> listFormerNames(TableDefinition table, DefinitionBatch batch) {
-    String prefix = getRenameKeyPrefix(table);
-    Map<String, String> newNamesByKey = batch.findProperties(prefix);
-    List<String> names = new ArrayList<>(List.of(table.name()));
-    for (int index = 0; index < names.size(); index++) {
-      for (var rename : newNamesByKey.entrySet()) {
-        String formerName = rename.getKey().substring(prefix.length());
-        if (rename.getValue().equals(names.get(index)) && !names.contains(formerName)) {
-          names.add(formerName);
-        }
-      }
-    }
-    return names.subList(1, names.size());
-  }
-
-  private static String getRenameKeyPrefix(TableDefinition table) {
+  static String getRenameKeyPrefix(TableDefinition table) {
     return "ingest/renamed/" + SourceTopics.getTopicName(table) + "/";
   }
 
