@@ -96,18 +96,18 @@ final class CpuScheduler {
 
   /** Runs {@code driver} once a core is free. The driver must hold its core when it returns. */
   void submit(Priority priority, Runnable driver) {
-    addTicket(priority, Ticket.Kind.NEW, driver);
-    dispatchTickets(0);
+    addRequest(priority, CoreRequest.Kind.NEW, driver);
+    dispatchRequests(0);
   }
 
   /** Frees the caller's core. */
   void releaseCore() {
-    dispatchTickets(1);
+    dispatchRequests(1);
   }
 
   /** Blocks until the caller has a core again. */
   void acquireCore(Priority priority) {
-    awaitTicket(priority, Ticket.Kind.SUSPENDED, 0);
+    awaitRequest(priority, CoreRequest.Kind.SUSPENDED, 0);
   }
 
   /**
@@ -126,7 +126,7 @@ final class CpuScheduler {
     addRegularLoads(1);
     return () -> {
       addRegularLoads(-1);
-      dispatchTickets(0);
+      dispatchRequests(0);
     };
   }
 
@@ -142,13 +142,13 @@ final class CpuScheduler {
         return;
       }
     }
-    awaitTicket(priority, Ticket.Kind.PERMIT, 1);
+    awaitRequest(priority, CoreRequest.Kind.PERMIT, 1);
   }
 
   /** {@code priority} is the one with which the permit was acquired. */
   void releasePermit(Priority priority) {
     addPermits(priority, -1);
-    dispatchTickets(0);
+    dispatchRequests(0);
   }
 
   /**
@@ -171,7 +171,7 @@ final class CpuScheduler {
   /** Ends the count of a driver that has its core again. */
   void removeSuspendedBytes(long bytes) {
     addSuspendedBytes(-bytes);
-    dispatchTickets(0);
+    dispatchRequests(0);
   }
 
   /** Returns whether a queued driver should replace a running one of {@code priority}. */
@@ -179,7 +179,7 @@ final class CpuScheduler {
     if (priority.level() != Level.REGULAR && !hasCoreForLimitedDriver(runningCount - 1)) {
       return true;
     }
-    Ticket next = findNextTicket(runningCount - 1);
+    CoreRequest next = findNextRequest(runningCount - 1);
     if (next == null) {
       return false;
     }
@@ -201,18 +201,20 @@ final class CpuScheduler {
   }
 
   /** The regular and the other levels each may use the time that the other leaves. */
-  private @Nullable Ticket findNextTicket(int busyCoreCount) {
+  private @Nullable CoreRequest findNextRequest(int busyCoreCount) {
     if (limitedShare.hasCredit()) {
-      Ticket ticket = findLimitedTicket();
-      return ticket != null ? ticket : regularQueue.findNextTicket(this::isRunnable);
+      CoreRequest request = findLimitedRequest();
+      return request != null ? request : regularQueue.findNextRequest(this::isRunnable);
     }
-    Ticket ticket = regularQueue.findNextTicket(this::isRunnable);
-    return ticket != null || !hasCoreForLimitedDriver(busyCoreCount) ? ticket : findLimitedTicket();
+    CoreRequest request = regularQueue.findNextRequest(this::isRunnable);
+    return request != null || !hasCoreForLimitedDriver(busyCoreCount)
+        ? request
+        : findLimitedRequest();
   }
 
-  private @Nullable Ticket findLimitedTicket() {
-    Ticket ticket = outlierQueue.findNextTicket(this::isRunnable);
-    return ticket != null ? ticket : limitedQueue.findNextTicket(this::isRunnable);
+  private @Nullable CoreRequest findLimitedRequest() {
+    CoreRequest request = outlierQueue.findNextRequest(this::isRunnable);
+    return request != null ? request : limitedQueue.findNextRequest(this::isRunnable);
   }
 
   /**
@@ -230,32 +232,32 @@ final class CpuScheduler {
     getQueue(priority).addPermits(priority.getQueue(), count);
   }
 
-  private synchronized void addTicket(Priority priority, Ticket.Kind kind, Runnable action) {
-    getQueue(priority).addTicket(new Ticket(priority, nextSequence++, kind, action));
+  private synchronized void addRequest(Priority priority, CoreRequest.Kind kind, Runnable action) {
+    getQueue(priority).addRequest(new CoreRequest(priority, nextSequence++, kind, action));
   }
 
-  private void awaitTicket(Priority priority, Ticket.Kind kind, int releasedCoreCount) {
+  private void awaitRequest(Priority priority, CoreRequest.Kind kind, int releasedCoreCount) {
     Semaphore granted = new Semaphore(0);
-    addTicket(priority, kind, granted::release);
-    dispatchTickets(releasedCoreCount);
+    addRequest(priority, kind, granted::release);
+    dispatchRequests(releasedCoreCount);
     // No other event may follow the end of a retention.
     while (!Uninterruptibles.tryAcquireUninterruptibly(
         granted, MAX_CORE_RETENTION_NANOS, TimeUnit.NANOSECONDS)) {
-      dispatchTickets(0);
+      dispatchRequests(0);
     }
   }
 
-  private boolean isRunnable(Ticket ticket) {
-    return switch (ticket.kind()) {
+  private boolean isRunnable(CoreRequest request) {
+    return switch (request.kind()) {
       case NEW ->
           suspendedBytes <= maxSuspendedBytes
               && isWithinLimit(
-                  ticket.priority(),
-                  ticket.priority().getQueue().getIoWaiterCount(),
-                  getQueue(ticket.priority()).getIoWaiterCount(),
+                  request.priority(),
+                  request.priority().getQueue().getIoWaiterCount(),
+                  getQueue(request.priority()).getIoWaiterCount(),
                   MAX_IO_WAITERS_PER_CORE * coreCount);
       case SUSPENDED -> true;
-      case PERMIT -> hasFreePermit(ticket.priority());
+      case PERMIT -> hasFreePermit(request.priority());
     };
   }
 
@@ -282,35 +284,35 @@ final class CpuScheduler {
             && ownCount * Math.max(2, getQueue(priority).getActiveUserCount()) < limit);
   }
 
-  private synchronized @Nullable Ticket pollTicket(int releasedCoreCount) {
+  private synchronized @Nullable CoreRequest pollRequest(int releasedCoreCount) {
     runningCount -= releasedCoreCount;
-    Ticket ticket = runningCount < coreCount ? findNextTicket(runningCount) : null;
-    if (ticket != null) {
-      getQueue(ticket.priority()).removeTicket(ticket);
+    CoreRequest request = runningCount < coreCount ? findNextRequest(runningCount) : null;
+    if (request != null) {
+      getQueue(request.priority()).removeRequest(request);
       runningCount++;
-      addPermits(ticket.priority(), ticket.kind() == Ticket.Kind.PERMIT ? 1 : 0);
+      addPermits(request.priority(), request.kind() == CoreRequest.Kind.PERMIT ? 1 : 0);
     }
-    return ticket;
+    return request;
   }
 
-  /** Gives each free core to a runnable ticket. */
-  private void dispatchTickets(int releasedCoreCount) {
-    for (Ticket next = pollTicket(releasedCoreCount); next != null; next = pollTicket(0)) {
-      Ticket ticket = next;
-      if (ticket.kind() == Ticket.Kind.NEW) {
-        threads.execute(() -> runDrivers(ticket));
+  /** Gives each free core to a runnable request. */
+  private void dispatchRequests(int releasedCoreCount) {
+    for (CoreRequest next = pollRequest(releasedCoreCount); next != null; next = pollRequest(0)) {
+      CoreRequest request = next;
+      if (request.kind() == CoreRequest.Kind.NEW) {
+        threads.execute(() -> runDrivers(request));
       } else {
-        ticket.action().run();
+        request.action().run();
       }
     }
   }
 
-  /** Runs queued drivers on this thread for as long as the next ticket is a new driver. */
-  private void runDrivers(Ticket first) {
-    Ticket ticket = first;
-    while (ticket != null) {
-      ticket.action().run();
-      ticket = ticket.kind() == Ticket.Kind.NEW ? pollTicket(1) : null;
+  /** Runs queued drivers on this thread for as long as the next request is a new driver. */
+  private void runDrivers(CoreRequest first) {
+    CoreRequest request = first;
+    while (request != null) {
+      request.action().run();
+      request = request.kind() == CoreRequest.Kind.NEW ? pollRequest(1) : null;
     }
   }
 }

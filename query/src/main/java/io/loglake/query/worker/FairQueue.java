@@ -42,28 +42,28 @@ final class FairQueue {
     updateActivity(queue);
   }
 
-  void addTicket(Ticket ticket) {
-    ticket.priority().getQueue().addTicket(ticket);
-    updateActivity(ticket.priority().getQueue());
+  void addRequest(CoreRequest request) {
+    request.priority().getQueue().addRequest(request);
+    updateActivity(request.priority().getQueue());
   }
 
-  void removeTicket(Ticket ticket) {
-    LevelQueue queue = ticket.priority().getQueue();
-    queue.removeTicket(ticket);
+  void removeRequest(CoreRequest request) {
+    LevelQueue queue = request.priority().getQueue();
+    queue.removeRequest(request);
     dispatchedNanos = Math.max(dispatchedNanos, queue.getPositionNanos());
     virtualNanos = Math.max(virtualNanos, dispatchedNanos);
     updateActivity(queue);
   }
 
-  /** Returns the first ticket for which {@code isRunnable} holds. */
-  @Nullable Ticket findNextTicket(Predicate<Ticket> isRunnable) {
-    Ticket next = null;
+  /** Returns the first request for which {@code isRunnable} holds. */
+  @Nullable CoreRequest findNextRequest(Predicate<CoreRequest> isRunnable) {
+    CoreRequest next = null;
     long nextPositionNanos = Long.MAX_VALUE;
     for (LevelQueue queue : activeQueues) {
-      if (queue.hasTickets() && queue.getPositionNanos() < nextPositionNanos) {
-        Ticket ticket = queue.findNextTicket(isRunnable);
-        if (ticket != null) {
-          next = ticket;
+      if (queue.hasRequests() && queue.getPositionNanos() < nextPositionNanos) {
+        CoreRequest request = queue.findNextRequest(isRunnable);
+        if (request != null) {
+          next = request;
           nextPositionNanos = queue.getPositionNanos();
         }
       }
@@ -117,9 +117,9 @@ final class FairQueue {
     queue.addPermits(count);
   }
 
-  /** A ticket can outlive its task, and that of a step in a pass can be of another level. */
+  /** A request can outlive its task, and that of a step in a pass can be of another level. */
   private void updateActivity(LevelQueue queue) {
-    if (queue.getTaskCount() == 0 && !queue.hasTickets()) {
+    if (queue.getTaskCount() == 0 && !queue.hasRequests()) {
       activeQueues.remove(queue);
     } else if (activeQueues.add(queue)) {
       // The increment keeps activations in order while the virtual time does not advance.

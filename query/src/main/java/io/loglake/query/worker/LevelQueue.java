@@ -32,7 +32,7 @@ final class LevelQueue {
   private int taskCount;
   private int ioWaiterCount;
   private int permitCount;
-  private int ticketCount;
+  private int requestCount;
 
   /** The virtual time of {@link FairQueue} at which this queue last became active. */
   private long activationNanos;
@@ -62,25 +62,25 @@ final class LevelQueue {
     servedNanos += busyNanos;
   }
 
-  boolean hasTickets() {
-    return ticketCount > 0;
+  boolean hasRequests() {
+    return requestCount > 0;
   }
 
-  void addTicket(Ticket ticket) {
-    ticketCount++;
-    deadlineOrder.getTickets(ticket.kind()).add(ticket);
-    sizeOrder.getTickets(ticket.kind()).add(ticket);
+  void addRequest(CoreRequest request) {
+    requestCount++;
+    deadlineOrder.getRequests(request.kind()).add(request);
+    sizeOrder.getRequests(request.kind()).add(request);
   }
 
-  void removeTicket(Ticket ticket) {
-    ticketCount--;
-    deadlineOrder.getTickets(ticket.kind()).remove(ticket);
-    sizeOrder.getTickets(ticket.kind()).remove(ticket);
+  void removeRequest(CoreRequest request) {
+    requestCount--;
+    deadlineOrder.getRequests(request.kind()).remove(request);
+    sizeOrder.getRequests(request.kind()).remove(request);
   }
 
-  /** {@code isRunnable} must be the same for all tickets of one kind in this queue. */
-  @Nullable Ticket findNextTicket(Predicate<Ticket> isRunnable) {
-    return getOrder().findFirstTicket(isRunnable);
+  /** {@code isRunnable} must be the same for all requests of one kind in this queue. */
+  @Nullable CoreRequest findNextRequest(Predicate<CoreRequest> isRunnable) {
+    return getOrder().findFirstRequest(isRunnable);
   }
 
   boolean precedes(Priority first, Priority second) {
@@ -93,7 +93,7 @@ final class LevelQueue {
   }
 
   private int computePassingCostFactor(Priority priority) {
-    Ticket earliest = deadlineOrder.findFirstTicket(_ -> true);
+    CoreRequest earliest = deadlineOrder.findFirstRequest(_ -> true);
     if (earliest == null
         || earliest.priority().deadlineNanos() >= priority.deadlineNanos()
         || earliest.priority().sizeClass() <= priority.sizeClass()) {
@@ -135,31 +135,31 @@ final class LevelQueue {
 
   private static final class Order {
     private final Comparator<Priority> comparator;
-    private final Map<Ticket.Kind, NavigableSet<Ticket>> ticketsByKind =
-        new EnumMap<>(Ticket.Kind.class);
+    private final Map<CoreRequest.Kind, NavigableSet<CoreRequest>> requestsByKind =
+        new EnumMap<>(CoreRequest.Kind.class);
 
     Order(Comparator<Priority> comparator) {
       this.comparator = comparator;
     }
 
-    NavigableSet<Ticket> getTickets(Ticket.Kind kind) {
-      return ticketsByKind.computeIfAbsent(kind, _ -> new TreeSet<>(this::compareTickets));
+    NavigableSet<CoreRequest> getRequests(CoreRequest.Kind kind) {
+      return requestsByKind.computeIfAbsent(kind, _ -> new TreeSet<>(this::compareRequests));
     }
 
-    @Nullable Ticket findFirstTicket(Predicate<Ticket> isRunnable) {
-      Ticket first = null;
-      for (NavigableSet<Ticket> tickets : ticketsByKind.values()) {
-        if (!tickets.isEmpty()
-            && isRunnable.test(tickets.first())
-            && (first == null || compareTickets(tickets.first(), first) < 0)) {
-          first = tickets.first();
+    @Nullable CoreRequest findFirstRequest(Predicate<CoreRequest> isRunnable) {
+      CoreRequest first = null;
+      for (NavigableSet<CoreRequest> requests : requestsByKind.values()) {
+        if (!requests.isEmpty()
+            && isRunnable.test(requests.first())
+            && (first == null || compareRequests(requests.first(), first) < 0)) {
+          first = requests.first();
         }
       }
       return first;
     }
 
     /** With equal priorities, a driver that has started goes before a new one. */
-    private int compareTickets(Ticket first, Ticket second) {
+    private int compareRequests(CoreRequest first, CoreRequest second) {
       int order = comparator.compare(first.priority(), second.priority());
       if (order == 0) {
         order = second.kind().compareTo(first.kind());

@@ -6,7 +6,7 @@ package io.loglake.query.worker;
  * @param sequence orders equal priorities by arrival
  * @param action runs a new driver, or wakes up the thread of any other
  */
-record Ticket(Priority priority, long sequence, Kind kind, Runnable action) {
+record CoreRequest(Priority priority, long sequence, Kind kind, Runnable action) {
   /** What a driver needs besides a core. */
   enum Kind {
     /** A thread, and memory for its batches. */
