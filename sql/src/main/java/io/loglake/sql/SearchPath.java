@@ -83,6 +83,11 @@ final class SearchPath implements NameResolver {
   }
 
   @Override
+  public String getUserName() {
+    return privileges.getUserName();
+  }
+
+  @Override
   public List<String> listSchemaNames() {
     return schemaNames;
   }

@@ -85,7 +85,7 @@ final class DefinitionParser {
       return new UserParser(cursor).parseCreateRole();
     }
     return cursor.acceptSyntax("user")
-        ? new UserParser(cursor).parseUser(true)
+        ? new UserParser(cursor).parseUser(cursor.expectIdentifier(), true)
         : parseCreateTable();
   }
 
@@ -146,15 +146,32 @@ final class DefinitionParser {
     return cursor.acceptSyntax("null") ? null : Strings.emptyToNull(cursor.expectKind(Kind.STRING));
   }
 
+  /** Parses the name of a user or role, or a keyword for the session's user. */
+  String parseRoleName() {
+    return cursor.acceptSyntax("current_user")
+            || cursor.acceptSyntax("current_role")
+            || cursor.acceptSyntax("session_user")
+        ? resolver.getUserName()
+        : cursor.expectIdentifier();
+  }
+
+  List<String> parseRoleNames() {
+    List<String> names = new ArrayList<>();
+    do {
+      names.add(parseRoleName());
+    } while (cursor.acceptSyntax(","));
+    return names;
+  }
+
   private Command parseCreateSchema() {
     boolean ifNotExists = cursor.acceptSyntax("if", "not", "exists");
     if (cursor.acceptSyntax("authorization")) {
-      String ownerName = cursor.expectIdentifier();
+      String ownerName = parseRoleName();
       return new Command.CreateSchema(ownerName, ownerName, ifNotExists);
     }
     String name = cursor.expectIdentifier();
     return new Command.CreateSchema(
-        name, cursor.acceptSyntax("authorization") ? cursor.expectIdentifier() : null, ifNotExists);
+        name, cursor.acceptSyntax("authorization") ? parseRoleName() : null, ifNotExists);
   }
 
   private Command parseCreateView(boolean replaces) {
@@ -185,9 +202,9 @@ final class DefinitionParser {
   Command parseReassign() {
     cursor.expectSyntax("owned");
     cursor.expectSyntax("by");
-    List<String> ownerNames = cursor.expectIdentifiers(",");
+    List<String> ownerNames = parseRoleNames();
     cursor.expectSyntax("to");
-    return new Command.ReassignOwned(ownerNames, cursor.expectIdentifier());
+    return new Command.ReassignOwned(ownerNames, parseRoleName());
   }
 
   /** See {@link #parseTableName}. */
@@ -350,9 +367,11 @@ final class DefinitionParser {
       if (!cursor.acceptSyntax("owner", "to")) {
         throw cursor.createUnsupportedError("ALTER SCHEMA other than OWNER TO");
       }
-      return new Command.SetSchemaOwner(name, cursor.expectIdentifier());
+      return new Command.SetSchemaOwner(name, parseRoleName());
     }
-    return acceptUserKeyword() ? new UserParser(cursor).parseUser(false) : parseAlterTable();
+    return acceptUserKeyword()
+        ? new UserParser(cursor).parseUser(parseRoleName(), false)
+        : parseAlterTable();
   }
 
   private Command parseAlterTable() {
@@ -411,7 +430,7 @@ final class DefinitionParser {
       throw cursor.createUnsupportedError("changing the owner of a temporary table");
     }
     return cursor.acceptSyntax("owner", "to")
-        ? Optional.of(new Command.SetRelationOwner(catalogName, cursor.expectIdentifier()))
+        ? Optional.of(new Command.SetRelationOwner(catalogName, parseRoleName()))
         : Optional.empty();
   }
 

@@ -30,7 +30,7 @@ record GrantParser(LexemeCursor cursor, DefinitionParser definitions, boolean is
     while (true) {
       if (creatorNames.isEmpty()
           && (cursor.acceptSyntax("for", "role") || cursor.acceptSyntax("for", "user"))) {
-        creatorNames = cursor.expectIdentifiers(",");
+        creatorNames = definitions.parseRoleNames();
       } else if (schemaNames.isEmpty() && cursor.acceptSyntax("in", "schema")) {
         schemaNames = cursor.expectIdentifiers(",");
       } else {
@@ -181,7 +181,7 @@ record GrantParser(LexemeCursor cursor, DefinitionParser definitions, boolean is
       if (cursor.peekLexeme(0).matches("public")) {
         throw cursor.createUnsupportedError("PUBLIC in place of user names");
       }
-      names.add(cursor.expectIdentifier());
+      names.add(definitions.parseRoleName());
     } while (cursor.acceptSyntax(","));
     if (cursor.peekLexeme(0).matches("with")) {
       throw cursor.createUnsupportedError("WITH GRANT OPTION or WITH ADMIN OPTION");

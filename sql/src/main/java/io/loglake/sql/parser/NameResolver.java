@@ -12,6 +12,11 @@ public interface NameResolver {
   NameResolver SYNTAX_ONLY =
       new NameResolver() {
         @Override
+        public String getUserName() {
+          return "current_user";
+        }
+
+        @Override
         public List<String> listSchemaNames() {
           return List.of(RelationName.PUBLIC_SCHEMA);
         }
@@ -33,6 +38,9 @@ public interface NameResolver {
           return resolveName(reference);
         }
       };
+
+  /** Returns the user that CURRENT_USER names. */
+  String getUserName();
 
   /** Returns the schemas of the search path that exist and that the user may use. */
   List<String> listSchemaNames();

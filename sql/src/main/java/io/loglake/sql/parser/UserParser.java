@@ -5,7 +5,7 @@ import io.loglake.core.config.Units;
 import io.loglake.sql.parser.Lexeme.Kind;
 import java.util.function.ToLongFunction;
 
-/** Parses CREATE USER, CREATE ROLE and ALTER USER from the name on. */
+/** Parses CREATE ROLE from the name on, and the attributes of CREATE USER and ALTER USER. */
 final class UserParser {
   private final LexemeCursor cursor;
 
@@ -25,8 +25,7 @@ final class UserParser {
     return new Command.CreateRole(name);
   }
 
-  Command parseUser(boolean isNew) {
-    String name = cursor.expectIdentifier();
+  Command parseUser(String name, boolean isNew) {
     cursor.acceptSyntax("with");
     return parseAttributes(name, isNew);
   }
