@@ -2,6 +2,7 @@ package io.loglake.integration.postgres;
 
 import static io.loglake.integration.postgres.StatementResult.executeStatement;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.loglake.integration.Programs;
@@ -15,6 +16,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +116,40 @@ final class ColumnTypesTest {
         TABLE totals ORDER BY n"""
             .lines()
             .toList());
+  }
+
+  /** PostgreSQL has no operator for these types. */
+  @Test
+  void comparesUuidWithTextOfAnySpelling() throws SQLException {
+    createFilledTable("tokens");
+    String upperCase = "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11";
+    cluster.execute("CREATE TABLE spellings AS SELECT '%s'::text AS u".formatted(upperCase));
+
+    for (String clause :
+        List.of(
+            "WHERE u = ?",
+            "WHERE u IN (?, NULL)",
+            "WHERE u = ANY (ARRAY[?])",
+            "WHERE ? = ANY (ARRAY[u])",
+            "WHERE u >= ? AND u < 'B0000000000000000000000000000000'::text",
+            "WHERE u IS NOT DISTINCT FROM replace(?, '-', '')",
+            "WHERE u IN (SELECT u FROM spellings WHERE u = ?)",
+            "JOIN spellings USING (u) WHERE spellings.u = ?")) {
+      try (var statement = session.logLake().prepareStatement("SELECT id FROM tokens " + clause)) {
+        statement.setString(1, upperCase);
+        assertThat(TestCluster.readRows(statement.executeQuery())).as(clause).containsExactly("1");
+      }
+    }
+    assertThatThrownBy(() -> cluster.execute("SELECT id FROM tokens WHERE u = 'x'::text"))
+        .hasMessageContaining("Invalid input syntax for type UUID");
+
+    cluster.execute("INSERT INTO spellings VALUES ('x'), (lower('%s'))".formatted(upperCase));
+    try (var statement =
+        session.logLake().prepareStatement("SELECT u FROM spellings WHERE u = ?")) {
+      statement.setObject(1, UUID.fromString(upperCase));
+      assertThat(TestCluster.readRows(statement.executeQuery()))
+          .containsExactly(UUID.fromString(upperCase).toString());
+    }
   }
 
   @ParameterizedTest

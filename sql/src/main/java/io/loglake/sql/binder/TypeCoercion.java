@@ -309,7 +309,8 @@ final class TypeCoercion {
         && JsonOperands.rewriteCall(this, function, operands) instanceof Expression rewritten) {
       return rewritten;
     }
-    return new DeclaredTypeRules(this).createCall(function, operands);
+    return new DeclaredTypeRules(this)
+        .createCall(function, UuidOperands.castTextOperands(this, function, operands));
   }
 
   /** Like {@link #createCall}, but by the engine's types alone. */
