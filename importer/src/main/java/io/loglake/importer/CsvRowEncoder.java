@@ -44,7 +44,10 @@ final class CsvRowEncoder {
     for (Column column : table.schema().columns()) {
       if (column.path() instanceof String path
           && !FieldPath.parse(path).getNestedSteps().isEmpty()) {
-        pathReaders.put(column, Suppliers.memoize(() -> new PathCellReader(FieldPath.parse(path))));
+        pathReaders.put(
+            column,
+            Suppliers.memoize(
+                () -> new PathCellReader(FieldPath.parse(path), column.type().isJson())));
       }
     }
   }
@@ -125,8 +128,7 @@ final class CsvRowEncoder {
     PathCellReader.Result result = reader.get().readCell(cell);
     if (result.text() instanceof String text) {
       generator.writeFieldName(column.name());
-      if ((column.type().kind() == TypeKind.MAP && isJsonObject(text))
-          || (column.type().isJson() && JsonText.isObjectOrArray(text))) {
+      if (column.type().isJson() || (column.type().kind() == TypeKind.MAP && isJsonObject(text))) {
         generator.writeRawValue(text);
       } else {
         generator.writeString(text);

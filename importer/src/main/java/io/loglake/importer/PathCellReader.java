@@ -22,10 +22,15 @@ final class PathCellReader {
   private final List<FieldPath.Step> steps;
   private final RecordConverter converter;
 
-  PathCellReader(FieldPath path) {
+  /** With {@code keepsJson}, the text is the value's JSON, in which a string has its quotes. */
+  PathCellReader(FieldPath path, boolean keepsJson) {
     steps = path.getNestedSteps();
     Column text =
-        new Column(Column.FIRST_USER_FIELD_ID, "text", DataType.VARCHAR, true)
+        new Column(
+                Column.FIRST_USER_FIELD_ID,
+                "text",
+                keepsJson ? DataType.JSON : DataType.VARCHAR,
+                true)
             .withPath(FieldPath.formatPath("v", steps));
     converter =
         new RecordConverter(
