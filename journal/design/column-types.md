@@ -38,3 +38,11 @@ Such records are converted one at a time, because their text can grow past the l
 
 That the formatter and the parser of arrays were inverses. The parser trimmed every Unicode space, and the formatter quoted only ASCII ones, so an element of one em space was stored as unreadable text.
 `StoredValuesTest`, which stores and reads extreme values of each type, found it.
+
+## Generated tests
+
+`FieldMappingTest`, `GeneratedHistoryTest`, `HiddenValueTest` and `GeneratedPrivilegesTest` run with each of these types. They found one bug: a `PATH` into a CSV cell gave a JSON column a number as a string,
+because the value was read as text. It is now read as JSON.
+
+A `uuid` was compared with text as text, so an upper-case value from JDBC's `setString` matched nothing. The text is now cast. A text column beside a `uuid` constant is not:
+drivers send such parameters for text keys, and a cast would lose the key's index and fail on other text.

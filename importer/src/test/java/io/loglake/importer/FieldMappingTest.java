@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
@@ -44,6 +43,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Every format fills the columns of a random DDL history as {@link RandomColumns} predicts. */
 class FieldMappingTest {
   private static final int SEED_COUNT = 40;
+
+  /** The number of seeds for each kind other than {@link FieldKind#INTEGER}. */
+  private static final int TYPED_SEED_COUNT = Integer.getInteger("mapping.typedSeedCount", 3);
 
   /** Over 512 JSON records of one field order are parsed in groups. */
   private static final int RECORD_COUNT = 1500;
@@ -86,14 +88,22 @@ class FieldMappingTest {
   }
 
   static Stream<Arguments> listCases() {
-    return IntStream.range(0, SEED_COUNT)
-        .boxed()
-        .flatMap(seed -> Stream.of(Format.values()).map(format -> Arguments.of(seed, format)));
+    List<Arguments> cases = new ArrayList<>();
+    int seed = 0;
+    for (FieldKind kind : FieldKind.values()) {
+      int endSeed = seed + (kind == FieldKind.INTEGER ? SEED_COUNT : TYPED_SEED_COUNT);
+      for (; seed < endSeed; seed++) {
+        for (Format format : Format.values()) {
+          cases.add(Arguments.of(seed, format, kind));
+        }
+      }
+    }
+    return cases.stream();
   }
 
   @ParameterizedTest
   @MethodSource("listCases")
-  void fillsTheColumnsOfTheModel(int seed, Format format) throws Exception {
+  void fillsTheColumnsOfTheModel(int seed, Format format, FieldKind kind) throws Exception {
     Random random = new Random(new Random(seed).nextLong());
     String tableName = "t_%d_%d".formatted(seed, format.ordinal());
     RandomColumns model =
@@ -101,6 +111,7 @@ class FieldMappingTest {
             cluster.catalog,
             tableName,
             format == Format.AVRO || format == Format.PROTOBUF ? format.name() : "json",
+            kind,
             random);
     Map<Object, List<Object>> expectedRows = new HashMap<>();
 
@@ -154,15 +165,33 @@ class FieldMappingTest {
       Map<String, Object> record = new LinkedHashMap<>(Map.of("id", id));
       for (String name : fieldNames) {
         Long value = values.get(name);
-        record.put(name, value != null && textNames.contains(name) ? value.toString() : value);
+        record.put(
+            name, value == null ? null : model.kind.encodeValue(value, textNames.contains(name)));
       }
       record.remove(directoryName);
       List<Object> row = new ArrayList<>(List.of(id));
       for (ModelColumn column : model.listVisibleColumns()) {
-        Long value = values.get(findSource(model, column, fieldNames));
-        row.add(value == null ? null : convertValue(value, column));
+        String source = findSource(model, column, fieldNames);
+        Long value = values.get(source);
+        FieldKind kind = model.getSourceKind(column);
+        // Text in a CSV or Parquet file is read as JSON, but not a directory's value.
+        boolean isJsonString =
+            directoryName.equals(source)
+                ? !isExport || column.path == null
+                : format.compareTo(Format.CSV) < 0 && source != null && textNames.contains(source);
+        // Protobuf cannot tell an absent list from an empty one.
+        boolean isEmptyList =
+            format == Format.PROTOBUF
+                && kind == FieldKind.ARRAY
+                && source != null
+                && fieldNames.contains(source)
+                && !textNames.contains(source);
+        row.add(
+            value != null
+                ? kind.convertValue(value, column.type, isJsonString)
+                : isEmptyList ? "{}" : null);
         if (isExport && column.path != null) {
-          record.put(column.name, value);
+          record.put(column.name, value == null ? null : kind.encodeValue(value, false));
         }
       }
       if (!isExport) {
@@ -172,11 +201,14 @@ class FieldMappingTest {
       expectedRows.put(id, row);
     }
     if (format.isFromKafka()) {
-      saveKafkaRecords(tableName, format, records, textNames);
+      saveKafkaRecords(tableName, format, records);
       return;
     }
     Path root = directory.resolve("load-" + base);
-    Path parent = directoryName.isEmpty() ? root : root.resolve(directoryName + "=77");
+    Path parent =
+        directoryName.isEmpty()
+            ? root
+            : root.resolve(directoryName + "=" + model.kind.encodeValue(77, true));
     Path file = writeFile(Files.createDirectories(parent), format, records, random);
     FileImporter.Result result =
         new FileImporter(cluster.catalog, cluster.store, cluster.topics, _ -> {})
@@ -189,12 +221,11 @@ class FieldMappingTest {
 
   /** Converts and commits {@code records} as a writer does. */
   private static void saveKafkaRecords(
-      String tableName, Format format, List<Map<String, Object>> records, List<String> textNames)
-      throws Exception {
+      String tableName, Format format, List<Map<String, Object>> records) throws Exception {
     List<byte[]> values =
         switch (format) {
           case AVRO -> RegistryRecords.encodeAvro(registry, records);
-          case PROTOBUF -> RegistryRecords.encodeProtobuf(registry, records, textNames);
+          case PROTOBUF -> RegistryRecords.encodeProtobuf(registry, records);
           default -> RegistryRecords.encodeJson(records);
         };
     TableDefinition table = cluster.getTable(tableName).getDefinition();
@@ -219,15 +250,6 @@ class FieldMappingTest {
     return column.path != null
         ? column.path
         : names.stream().filter(name -> model.findOwner(name) == column).findFirst().orElse(null);
-  }
-
-  private static Object convertValue(long value, ModelColumn column) {
-    return switch (column.type.kind()) {
-      case VARCHAR -> Long.toString(value);
-      case DOUBLE -> (double) value;
-      case DECIMAL -> 100L * value;
-      default -> value;
-    };
   }
 
   private static Map<String, Object> createNestedValue(Map<String, Long> values) {
@@ -256,7 +278,10 @@ class FieldMappingTest {
         }
         if (format == Format.CSV) {
           for (Object value : record.values()) {
-            printer.print(value instanceof Map ? Json.MAPPER.writeValueAsString(value) : value);
+            printer.print(
+                value instanceof Map || value instanceof List
+                    ? Json.MAPPER.writeValueAsString(value)
+                    : value);
           }
           printer.println();
         } else {

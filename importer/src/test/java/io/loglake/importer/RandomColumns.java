@@ -27,18 +27,9 @@ final class RandomColumns {
 
   static final List<String> NESTED_PATHS = List.of("geo.code", "geo.tags[1]", "geo.city.zip");
 
-  private static final DataType NARROW_DECIMAL = DataType.createDecimal(9, 2);
-  private static final List<DataType> TYPES =
-      List.of(
-          DataType.BIGINT,
-          DataType.INTEGER,
-          DataType.VARCHAR,
-          DataType.DOUBLE,
-          DataType.createDecimal(12, 2),
-          NARROW_DECIMAL);
-
   final List<ModelColumn> columns = new ArrayList<>();
   final List<String> history = new ArrayList<>();
+  final FieldKind kind;
   private final Random random;
 
   /** {@code ownedNames} are those that it has had, and that no column has taken since. */
@@ -50,7 +41,8 @@ final class RandomColumns {
     boolean isDropped;
   }
 
-  RandomColumns(Catalog catalog, String tableName, String format, Random random) {
+  RandomColumns(Catalog catalog, String tableName, String format, FieldKind kind, Random random) {
+    this.kind = kind;
     this.random = random;
     catalog.createTable(
         tableName,
@@ -87,7 +79,7 @@ final class RandomColumns {
   /** Widens the columns that files store in 32 bits. */
   void widenColumns(Catalog catalog, String tableName) {
     for (ModelColumn column : listVisibleColumns()) {
-      if (column.type.equals(DataType.INTEGER) || column.type.equals(NARROW_DECIMAL)) {
+      if (column.type.equals(DataType.INTEGER) || column.type.equals(FieldKind.NARROW_DECIMAL)) {
         column.type =
             column.type.equals(DataType.INTEGER) ? DataType.BIGINT : DataType.createDecimal(15, 2);
         history.add("ALTER %s TYPE %s".formatted(column.name, column.type));
@@ -98,14 +90,21 @@ final class RandomColumns {
 
   private ModelColumn createColumn() {
     ModelColumn column = new ModelColumn();
-    column.type = drawElement(TYPES);
+    column.type = drawElement(kind.listColumnTypes());
     column.path =
         switch (random.nextInt(5)) {
           case 0 -> drawElement(NESTED_PATHS);
           case 1 -> drawElement(drawElement(SPELLINGS));
           default -> null;
         };
+    if (getSourceKind(column) != kind) {
+      column.type = drawElement(getSourceKind(column).listColumnTypes());
+    }
     return column;
+  }
+
+  FieldKind getSourceKind(ModelColumn column) {
+    return column.path != null && NESTED_PATHS.contains(column.path) ? kind.getNestedKind() : kind;
   }
 
   private void takeName(ModelColumn column, String name) {

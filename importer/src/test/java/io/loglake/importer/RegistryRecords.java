@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
@@ -45,7 +46,10 @@ final class RegistryRecords {
                 name ->
                     "{'name':'%s','type':%s}"
                         .formatted(
-                            name, name.equals("geo") ? AVRO_GEO_TYPE : "['null','long','string']"))
+                            name,
+                            name.equals("geo")
+                                ? AVRO_GEO_TYPE
+                                : "['null','long','string',{'type':'array','items':'long'}]"))
             .collect(Collectors.joining(",", "{'type':'record','name':'Event','fields':[", "]}"))
             .replace('\'', '"');
     Schema schema = new Schema.Parser().parse(text);
@@ -57,17 +61,25 @@ final class RegistryRecords {
     return values;
   }
 
-  static List<byte[]> encodeProtobuf(
-      MockRegistry registry, List<Map<String, Object>> records, List<String> textNames) {
+  static List<byte[]> encodeProtobuf(MockRegistry registry, List<Map<String, Object>> records) {
     List<String> names = List.copyOf(records.getFirst().keySet());
     String text =
         IntStream.range(0, names.size())
             .mapToObj(
                 index -> {
                   String name = names.get(index);
-                  String type = textNames.contains(name) ? "string" : "int64";
-                  return "optional %s %s = %d;"
-                      .formatted(name.equals("geo") ? "Geo" : type, name, 100 - 7 * index);
+                  String type =
+                      switch (records.stream()
+                          .map(record -> record.get(name))
+                          .filter(Objects::nonNull)
+                          .findFirst()
+                          .orElse(0L)) {
+                        case Map<?, ?> _ -> "optional Geo";
+                        case List<?> _ -> "repeated int64";
+                        case String _ -> "optional string";
+                        default -> "optional int64";
+                      };
+                  return "%s %s = %d;".formatted(type, name, 100 - 7 * index);
                 })
             .collect(
                 Collectors.joining(

@@ -2,6 +2,7 @@ package io.loglake.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.reflect.Reflection;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.config.Settings;
@@ -40,6 +41,10 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class HiddenValueTest {
   private static final String MARK = "zq7";
+
+  /** The mark of the types that hold no letters. */
+  private static final String NUMERIC_MARK = "987650123987";
+
   private static final int STATEMENT_COUNT = Integer.getInteger("hidden.statementCount", 12);
   private static final long SEED_OFFSET = Long.getLong("hidden.seedOffset", 0);
 
@@ -47,6 +52,20 @@ class HiddenValueTest {
   private static final int REPETITION_COUNT = 4;
 
   private static final int FILE_ROW_COUNT = 1500;
+  private static final Map<String, Object> HIDDEN_TYPED_VALUES =
+      Map.of(
+          "price",
+          NUMERIC_MARK + ".10",
+          "ratio",
+          (double) 3e38f,
+          "token",
+          "00000000-0000-4000-8000-" + NUMERIC_MARK,
+          "payload",
+          "{\"n\": \"%1$s\", \"list\": \"%1$s\"}".formatted(MARK),
+          "span",
+          "2000000000 days",
+          "items",
+          "{%s}".formatted(MARK));
 
   @TempDir Path directory;
   private final TestCluster cluster = new TestCluster();
@@ -82,6 +101,25 @@ class HiddenValueTest {
 
     assertThat(failures).isEmpty();
     assertThat(executions).anyMatch(execution -> execution.getCount(expectedPath) > 0);
+  }
+
+  @Test
+  void answersAsWithoutTheHiddenRowsForEachColumnType() {
+    startCluster(5 + SEED_OFFSET, "scan.streaming", "auto");
+    executeScript(
+        admin,
+        "CREATE OR REPLACE VIEW reference AS SELECT "
+            + ViewStatements.TYPED_OUTPUTS
+            + " FROM visible_events");
+    ViewStatements statements = new ViewStatements(5 + SEED_OFFSET);
+    for (int index = 0; index < ViewStatements.TYPED_VIEW_QUERIES.size(); index++) {
+      String view = createView(index, ViewStatements.TYPED_VIEW_QUERIES.get(index));
+      int repetitionCount = index == 0 ? REPETITION_COUNT : 1;
+      statements.drawTypedStatements().forEach(sql -> compareStatement(sql, view, repetitionCount));
+    }
+    searchSystemTables();
+
+    assertThat(failures).isEmpty();
   }
 
   /** The expressions of the user's own view must not see the hidden rows either. */
@@ -311,7 +349,8 @@ class HiddenValueTest {
           "CREATE TABLE "
               + table
               + " (user_id BIGINT, event_time TIMESTAMP(3), row_id BIGINT, tenant TEXT, step INTEGER,"
-              + " code TEXT, day_text TEXT, divisor INTEGER, note TEXT)"
+              + " code TEXT, day_text TEXT, divisor INTEGER, note TEXT, price NUMERIC, ratio REAL,"
+              + " token UUID, payload JSONB, span INTERVAL, items TEXT[])"
               + " WITH (time_column = 'event_time', bucket_by = 'user_id')");
     }
     Random random = new Random(seed);
@@ -361,25 +400,50 @@ class HiddenValueTest {
   private static Map<String, Object> createEvent(Random random, long rowId) {
     boolean isVisible = random.nextInt(5) > 0;
     String hiddenDay = List.of(MARK, "1/2/3 " + MARK).get(random.nextInt(20) == 0 ? 0 : 1);
+    Map<String, Object> event =
+        Map.of(
+            "user_id",
+            (long) random.nextInt(60),
+            "event_time",
+            1_700_000_000_000L + rowId * 1000,
+            "row_id",
+            rowId,
+            "tenant",
+            isVisible ? "a" : "b",
+            "step",
+            (long) random.nextInt(4),
+            "code",
+            isVisible ? "%010d".formatted(random.nextInt(40)) : MARK + random.nextInt(9),
+            "day_text",
+            isVisible ? "2026-01-0" + random.nextInt(1, 10) : hiddenDay,
+            "divisor",
+            isVisible ? (long) random.nextInt(1, 7) : 0L,
+            "note",
+            MARK + "-note-" + random.nextInt(9));
+    return ImmutableMap.<String, Object>builder()
+        .putAll(event)
+        .putAll(
+            isVisible
+                ? createTypedValues(Integer.parseInt((String) event.get("code")))
+                : HIDDEN_TYPED_VALUES)
+        .buildOrThrow();
+  }
+
+  /** Returns values in their stored form. */
+  private static Map<String, Object> createTypedValues(int number) {
     return Map.of(
-        "user_id",
-        (long) random.nextInt(60),
-        "event_time",
-        1_700_000_000_000L + rowId * 1000,
-        "row_id",
-        rowId,
-        "tenant",
-        isVisible ? "a" : "b",
-        "step",
-        (long) random.nextInt(4),
-        "code",
-        isVisible ? "%010d".formatted(random.nextInt(40)) : MARK + random.nextInt(9),
-        "day_text",
-        isVisible ? "2026-01-0" + random.nextInt(1, 10) : hiddenDay,
-        "divisor",
-        isVisible ? (long) random.nextInt(1, 7) : 0L,
-        "note",
-        MARK + "-note-" + random.nextInt(9));
+        "price",
+        number + ".10",
+        "ratio",
+        number + 0.25,
+        "token",
+        "00000000-0000-4000-8000-%012d".formatted(number),
+        "payload",
+        "{\"n\": %1$d, \"list\": [%1$d]}".formatted(number),
+        "span",
+        (number + 2) + " days",
+        "items",
+        "{%d,NULL}".formatted(number));
   }
 
   private void appendRows(String tableName, List<Map<String, Object>> rows) {
@@ -433,12 +497,16 @@ class HiddenValueTest {
   private List<String> runRestricted(String sql) {
     List<String> lines = runStatement(partner, sql);
     List<String> notices = partner.takeNotices();
-    if ((lines + " " + notices).contains(MARK)) {
+    if (containsMark(lines + " " + notices)) {
       failures.add(
           "%s shows %s"
-              .formatted(sql, lines.stream().filter(line -> line.contains(MARK)).findFirst()));
+              .formatted(sql, lines.stream().filter(HiddenValueTest::containsMark).findFirst()));
     }
     return lines;
+  }
+
+  private static boolean containsMark(String text) {
+    return text.contains(MARK) || text.contains(NUMERIC_MARK);
   }
 
   /** Returns the rows, or the code and the text of the error. */

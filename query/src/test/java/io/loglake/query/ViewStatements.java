@@ -2,6 +2,7 @@ package io.loglake.query;
 
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /**
  * The views and seeded statements of {@link HiddenValueTest}. Each expression has a value for the
@@ -13,34 +14,45 @@ final class ViewStatements {
   /** The select list of each view. */
   static final String OUTPUTS = COLUMNS + ", code::integer AS amount, day_text::date AS due_date";
 
+  /** The columns of the types NUMERIC, REAL, UUID, JSONB, INTERVAL and TEXT[]. */
+  private static final String TYPED_COLUMNS = ", price, ratio, token, payload, span, items";
+
+  static final String TYPED_OUTPUTS = OUTPUTS + TYPED_COLUMNS;
+
   /** Queries that return exactly the rows of the tenant 'a'. */
-  static final List<String> VIEW_QUERIES =
-      List.of(
-              "SELECT %1$s FROM events WHERE tenant = 'a'",
-              "SELECT %1$s FROM events WHERE code LIKE '00%%'",
-              "SELECT %1$s FROM events WHERE upper(tenant || step) LIKE 'A%%' AND divisor > 0",
-              "SELECT %1$s FROM events WHERE tenant = (SELECT tenant FROM tenants)",
-              "SELECT %1$s FROM events WHERE md5(tenant || (SELECT salt FROM tenants))"
-                  + " = (SELECT md5(tenant || salt) FROM tenants)",
-              "SELECT %1$s FROM events JOIN tenants USING (tenant)",
-              "SELECT %1$s FROM events LEFT JOIN tenants USING (tenant) WHERE salt IS NOT NULL",
-              "SELECT %1$s FROM events WHERE tenant IN (SELECT tenant FROM tenants)",
-              "SELECT %1$s FROM events WHERE row_id IN (SELECT row_id FROM events WHERE tenant = 'a')",
-              "SELECT %1$s FROM events e WHERE NOT EXISTS"
-                  + " (SELECT FROM (VALUES ('b')) AS excluded(tenant) WHERE excluded.tenant = e.tenant)",
-              "SELECT %1$s FROM events GROUP BY row_id, %2$s HAVING min(tenant) = 'a'",
-              "SELECT %1$s FROM (SELECT *, max(tenant) OVER (PARTITION BY user_id, code, day_text)"
-                  + " AS last_tenant FROM events) AS ranked WHERE last_tenant = 'a'",
-              "SELECT %1$s FROM events JOIN tenants USING (tenant) WHERE step < 2"
-                  + " UNION ALL SELECT %1$s FROM events WHERE tenant = 'a' AND step >= 2",
-              "SELECT %1$s FROM (SELECT row_id, %2$s FROM events"
-                  + " EXCEPT SELECT row_id, %2$s FROM events WHERE tenant = 'b') AS remaining",
-              "SELECT %1$s FROM events, generate_series(1, (tenant = 'a')::integer)",
-              "WITH own AS (SELECT * FROM events JOIN tenants USING (tenant)) SELECT %1$s FROM own",
-              "SELECT * FROM view_5")
-          .stream()
-          .map(query -> query.formatted(OUTPUTS, COLUMNS))
-          .toList();
+  static final List<String> VIEW_QUERIES = listViewQueries(OUTPUTS, COLUMNS);
+
+  static final List<String> TYPED_VIEW_QUERIES =
+      listViewQueries(TYPED_OUTPUTS, COLUMNS + TYPED_COLUMNS);
+
+  private static List<String> listViewQueries(String outputs, String columns) {
+    return List.of(
+            "SELECT %1$s FROM events WHERE tenant = 'a'",
+            "SELECT %1$s FROM events WHERE code LIKE '00%%'",
+            "SELECT %1$s FROM events WHERE upper(tenant || step) LIKE 'A%%' AND divisor > 0",
+            "SELECT %1$s FROM events WHERE tenant = (SELECT tenant FROM tenants)",
+            "SELECT %1$s FROM events WHERE md5(tenant || (SELECT salt FROM tenants))"
+                + " = (SELECT md5(tenant || salt) FROM tenants)",
+            "SELECT %1$s FROM events JOIN tenants USING (tenant)",
+            "SELECT %1$s FROM events LEFT JOIN tenants USING (tenant) WHERE salt IS NOT NULL",
+            "SELECT %1$s FROM events WHERE tenant IN (SELECT tenant FROM tenants)",
+            "SELECT %1$s FROM events WHERE row_id IN (SELECT row_id FROM events WHERE tenant = 'a')",
+            "SELECT %1$s FROM events e WHERE NOT EXISTS"
+                + " (SELECT FROM (VALUES ('b')) AS excluded(tenant) WHERE excluded.tenant = e.tenant)",
+            "SELECT %1$s FROM events GROUP BY row_id, %2$s HAVING min(tenant) = 'a'",
+            "SELECT %1$s FROM (SELECT *, max(tenant) OVER (PARTITION BY user_id, code, day_text)"
+                + " AS last_tenant FROM events) AS ranked WHERE last_tenant = 'a'",
+            "SELECT %1$s FROM events JOIN tenants USING (tenant) WHERE step < 2"
+                + " UNION ALL SELECT %1$s FROM events WHERE tenant = 'a' AND step >= 2",
+            "SELECT %1$s FROM (SELECT row_id, %2$s FROM events"
+                + " EXCEPT SELECT row_id, %2$s FROM events WHERE tenant = 'b') AS remaining",
+            "SELECT %1$s FROM events, generate_series(1, (tenant = 'a')::integer)",
+            "WITH own AS (SELECT * FROM events JOIN tenants USING (tenant)) SELECT %1$s FROM own",
+            "SELECT * FROM view_5")
+        .stream()
+        .map(query -> query.formatted(outputs, columns))
+        .toList();
+  }
 
   /** Queries whose own expressions fail on a value that they do not return. */
   static final List<String> FAILING_VIEW_QUERIES =
@@ -56,7 +68,37 @@ final class ViewStatements {
           "SELECT length(current_setting((SELECT salt FROM tenants))) AS amount",
           "SELECT amount FROM generate_series(1, (SELECT salt::integer FROM tenants)) AS amount",
           "WITH RECURSIVE chain(amount) AS (SELECT 1 UNION ALL SELECT salt::integer FROM chain, tenants)"
-              + " TABLE chain");
+              + " TABLE chain",
+          "SELECT (payload ->> 'n')::integer AS amount FROM events",
+          "SELECT item::integer AS amount FROM events, unnest(items) AS item",
+          "SELECT cardinality(items::numeric[]) AS amount FROM events",
+          "SELECT step AS amount FROM events WHERE token = note",
+          "SELECT step AS amount FROM events WHERE span > note::interval");
+
+  private static final List<String> TYPED_NUMBERS =
+      List.of(
+          "price::integer",
+          "price::numeric(6, 1)::integer",
+          "ratio::integer",
+          "(ratio * ratio)::integer",
+          "right(token::text, 12)::integer",
+          "(payload ->> 'n')::integer",
+          "(payload -> 'n')::integer",
+          "jsonb_array_length(payload -> 'list')",
+          "extract(day FROM span * 100)::integer",
+          "items[1]::integer",
+          "(items::integer[])[1]");
+
+  private static final List<String> TYPED_CONDITIONS =
+      List.of(
+          "price::numeric(6, 1) > 20",
+          "ratio * ratio > 100",
+          "token = '000000000000400080000' || lpad(code, 11, '0')",
+          "payload @> ('{\"n\": ' || ltrim(code, '0') || '0}')::jsonb",
+          "event_time + span > '2023-12-01'",
+          "7 = ANY (items::integer[])",
+          "EXISTS (SELECT FROM unnest(items) AS item WHERE item::integer > 20)",
+          "EXISTS (SELECT FROM jsonb_array_elements(payload -> 'list') AS item WHERE item::integer > 20)");
 
   private static final List<String> NUMBERS =
       List.of(
@@ -119,6 +161,21 @@ final class ViewStatements {
 
   String drawStatement() {
     return pickElement(STATEMENTS).formatted(RELATION, drawCondition(), pickElement(NUMBERS));
+  }
+
+  /** Returns a statement for each expression on the columns of {@link #TYPED_OUTPUTS}. */
+  List<String> drawTypedStatements() {
+    return Stream.concat(
+            TYPED_NUMBERS.stream()
+                .map(
+                    number ->
+                        pickElement(STATEMENTS).formatted(RELATION, number + " <> 7", number)),
+            TYPED_CONDITIONS.stream()
+                .map(
+                    condition ->
+                        pickElement(STATEMENTS)
+                            .formatted(RELATION, condition, pickElement(TYPED_NUMBERS))))
+        .toList();
   }
 
   static List<String> listFunnels() {

@@ -1,5 +1,6 @@
 package io.loglake.integration.postgres;
 
+import io.loglake.integration.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -12,6 +13,7 @@ final class PrivilegeStatements {
   private static final List<String> COLUMNS = List.of("id", "a", "b");
 
   private final Random random;
+  private final ValueType type;
   private final List<String> userNames;
   private final List<String> roleNames;
   private final List<String> schemaNames;
@@ -30,7 +32,8 @@ final class PrivilegeStatements {
     }
   }
 
-  PrivilegeStatements(Random random, String prefix) {
+  PrivilegeStatements(Random random, String prefix, ValueType type) {
+    this.type = type;
     this.random = random;
     userNames = List.of(prefix + "ann", prefix + "bob", prefix + "cal");
     roleNames = List.of(prefix + "staff", prefix + "leads");
@@ -64,12 +67,19 @@ final class PrivilegeStatements {
 
   Step drawStep(String userName) {
     return switch (random.nextInt(10)) {
-      case 0, 1, 2, 3 -> new Step(userName, drawQuery() + " ORDER BY 1, 2");
+      case 0, 1, 2, 3 -> new Step(userName, sortQuery(drawQuery()));
       case 4 -> new Step(userName, drawModification());
       case 5, 6 -> random.nextInt(4) == 0 ? drawTemporaryStep(userName) : drawDefinition(userName);
       case 7, 8 -> drawRelationGrant(userName);
       default -> drawAdministration(userName);
     };
+  }
+
+  /** LogLake does not order jsonb values. */
+  private String sortQuery(String query) {
+    return type == ValueType.JSONB
+        ? "SELECT * FROM (%s) AS q(x, y) ORDER BY x::text, y::text".formatted(query)
+        : query + " ORDER BY 1, 2";
   }
 
   private String drawQuery() {
@@ -78,7 +88,13 @@ final class PrivilegeStatements {
       case 0 -> "SELECT * FROM " + relation;
       case 1 -> "SELECT count(*), 0 FROM " + relation;
       case 2 ->
-          "SELECT %s, 0 FROM %s WHERE %s > 0".formatted(draw(COLUMNS), relation, draw(COLUMNS));
+          "SELECT %s, 0 FROM %s WHERE %s %s %s"
+              .formatted(
+                  draw(COLUMNS),
+                  relation,
+                  draw(COLUMNS),
+                  type == ValueType.JSONB ? "<>" : ">",
+                  type.formatLiteral(0));
       case 3 ->
           "SELECT x.id, y.%s FROM %s AS x JOIN %s AS y USING (%s)"
               .formatted(draw(COLUMNS), relation, drawTable(), draw(COLUMNS));
@@ -90,16 +106,27 @@ final class PrivilegeStatements {
     return switch (random.nextInt(8)) {
       case 0 -> "TRUNCATE " + drawTable();
       case 1 ->
-          "INSERT INTO %s (id) SELECT max(%s) FROM %s"
+          // PostgreSQL has no max of uuid or jsonb.
+          (type == ValueType.UUID || type == ValueType.JSONB
+                  ? "INSERT INTO %s (id) SELECT %2$s FROM %3$s ORDER BY %2$s::text LIMIT 1"
+                  : "INSERT INTO %s (id) SELECT max(%s) FROM %s")
               .formatted(drawTable(), draw(COLUMNS), drawTable());
-      case 2 -> "UPDATE %s SET a = %s".formatted(drawTable(), draw(List.of("1", "id", "b")));
+      case 2 ->
+          "UPDATE %s SET a = %s"
+              .formatted(drawTable(), draw(List.of(type.formatLiteral(1), "id", "b")));
       case 3 ->
-          "UPDATE %s x SET b = 2 FROM %s y WHERE x.%s = y.%s"
-              .formatted(drawTable(), qualifyName(draw(viewNames)), draw(COLUMNS), draw(COLUMNS));
-      case 4 ->
-          "MERGE INTO %s x USING (SELECT 1 AS n) y ON x.%s = n %s"
+          "UPDATE %s x SET b = %s FROM %s y WHERE x.%s = y.%s"
               .formatted(
                   drawTable(),
+                  type.formatLiteral(2),
+                  qualifyName(draw(viewNames)),
+                  draw(COLUMNS),
+                  draw(COLUMNS));
+      case 4 ->
+          "MERGE INTO %s x USING (SELECT %s AS n) y ON x.%s = n %s"
+              .formatted(
+                  drawTable(),
+                  type.formatLiteral(1),
                   draw(COLUMNS),
                   draw(
                       List.of(
@@ -131,7 +158,7 @@ final class PrivilegeStatements {
         sql,
         sql.matches(".*(CREATE OR REPLACE VIEW|TABLE .* OWNER TO) .*")
             ? "SELECT FROM pg_class WHERE relnamespace = pg_my_temp_schema() AND '%s' ~ (' ' || relname || '\\M')"
-                .formatted(sql)
+                .formatted(sql.replace("'", "''"))
             : null);
   }
 
@@ -148,7 +175,7 @@ final class PrivilegeStatements {
                     draw(COLUMNS),
                     draw(COLUMNS),
                     isNested ? qualifyName(viewNames.getFirst()) : table);
-        yield "SELECT count(*) FROM (%s) AS q WHERE id + a + b IS NULL; CREATE OR REPLACE VIEW %s AS %s"
+        yield "SELECT count(*) FROM (%s) AS q WHERE (id IS NULL) = (a = b); CREATE OR REPLACE VIEW %s AS %s"
             .formatted(query, qualifyName(isNested ? viewNames.getLast() : draw(viewNames)), query);
       }
       case 7 ->
@@ -243,7 +270,11 @@ final class PrivilegeStatements {
   }
 
   private String drawRow() {
-    return "SELECT %d AS id, %d AS a, %d AS b".formatted(++lastValue, ++lastValue, ++lastValue);
+    return "SELECT %s AS id, %s AS a, %s AS b"
+        .formatted(
+            type.formatLiteral(++lastValue),
+            type.formatLiteral(++lastValue),
+            type.formatLiteral(++lastValue));
   }
 
   private String drawTable() {

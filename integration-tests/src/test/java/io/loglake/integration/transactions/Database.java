@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * @param viewTableId the table whose column {@code id} the view selects
  */
 record Database(Map<String, Table> tables, long viewTableId) {
-  /** A text column. Each table also has the column {@code id}. */
+  /** A column of the tested type. Each table also has the column {@code id}. */
   record Column(long columnId, String name) {}
 
   record Row(long rowId, long id, Map<Long, String> valuesByColumnId) {}
@@ -32,7 +32,7 @@ record Database(Map<String, Table> tables, long viewTableId) {
       return new Table(tableId, newColumns, rows);
     }
 
-    /** Returns the sorted rows of {@code SELECT *}, with the name of each text column. */
+    /** Returns the sorted rows of {@code SELECT *}, with the name of each column. */
     List<String> formatRows() {
       List<String> lines = new ArrayList<>();
       for (Row row : rows) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.loglake.integration.TestCluster;
+import io.loglake.integration.ValueType;
 import io.loglake.integration.transactions.StatementGenerator.Kind;
 import io.loglake.integration.transactions.StatementGenerator.Step;
 import java.sql.Connection;
@@ -19,6 +20,7 @@ import java.util.Random;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -41,8 +43,24 @@ final class GeneratedHistoryTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void agreesWithTheModel(long seed) throws SQLException {
+    runHistory(seed, ValueType.TEXT, STEP_COUNT);
+
+    assertThat(List.of("result", "commit", "concurrent commit", "conflict"))
+        .allSatisfy(
+            outcome -> assertThat(outcomes.count(outcome)).as("%s", outcomes).isGreaterThan(5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, NUMERIC", "5, REAL", "6, UUID", "7, JSONB", "8, INTERVAL", "9, ARRAY"})
+  void agreesWithTheModelForEachColumnType(long seed, ValueType type) throws SQLException {
+    runHistory(seed, type, STEP_COUNT / 4);
+
+    assertThat(outcomes).contains("result", "concurrent commit");
+  }
+
+  private void runHistory(long seed, ValueType type, int stepCount) throws SQLException {
     Random random = new Random(seed);
-    StatementGenerator generator = new StatementGenerator(random);
+    StatementGenerator generator = new StatementGenerator(random, type);
     try (Connection first = cluster.connect();
         Connection second = cluster.connect();
         Connection third = cluster.connect()) {
@@ -56,13 +74,10 @@ final class GeneratedHistoryTest {
       recordCommit(first, state);
       List<Session> sessions =
           List.of(new Session("A", first), new Session("B", second), new Session("C", third));
-      for (int index = 0; index < STEP_COUNT; index++) {
+      for (int index = 0; index < stepCount; index++) {
         sessions.get(random.nextInt(sessions.size())).runStep(random, generator);
       }
     }
-    assertThat(List.of("result", "commit", "concurrent commit", "conflict"))
-        .allSatisfy(
-            outcome -> assertThat(outcomes.count(outcome)).as("%s", outcomes).isGreaterThan(5));
   }
 
   private void recordCommit(Connection connection, Database state) throws SQLException {

@@ -1,5 +1,6 @@
 package io.loglake.integration.transactions;
 
+import io.loglake.integration.ValueType;
 import io.loglake.integration.transactions.Database.Column;
 import io.loglake.integration.transactions.Database.Row;
 import io.loglake.integration.transactions.Database.Table;
@@ -20,6 +21,7 @@ final class StatementGenerator {
   static final String SCHEMA_NAME = "history_moves";
 
   private final Random random;
+  private final ValueType type;
   private long lastId;
 
   enum Kind {
@@ -44,7 +46,8 @@ final class StatementGenerator {
       long readTableId,
       @Nullable UnaryOperator<Database> change) {}
 
-  StatementGenerator(Random random) {
+  StatementGenerator(Random random, ValueType type) {
+    this.type = type;
     this.random = random;
   }
 
@@ -55,8 +58,13 @@ final class StatementGenerator {
     Table table = new Table(++lastId, columns, List.of(createRow(id, columns)));
     return createChange(
         Kind.DEFINITION,
-        "DROP TABLE IF EXISTS %1$s CASCADE; CREATE TABLE %1$s AS SELECT %2$d::bigint AS id, 'x%2$d' AS x, 'y%2$d' AS y; %3$s"
-            .formatted(name, id, formatView(name)),
+        "DROP TABLE IF EXISTS %1$s CASCADE; CREATE TABLE %1$s AS SELECT %2$d::bigint AS id, %4$s AS x, %5$s AS y; %3$s"
+            .formatted(
+                name,
+                id,
+                formatView(name),
+                type.formatLiteral(getNumber("x", id)),
+                type.formatLiteral(getNumber("y", id))),
         1,
         0,
         state -> {
@@ -112,7 +120,12 @@ final class StatementGenerator {
   private Step insertValues(String name, Table table) {
     long id = ++lastId;
     return insertRows(
-        "INSERT INTO %1$s (id, x, y) VALUES (%2$d, 'x%2$d', 'y%2$d')".formatted(name, id),
+        "INSERT INTO %1$s (id, x, y) VALUES (%2$d, '%3$s', '%4$s')"
+            .formatted(
+                name,
+                id,
+                type.formatValue(getNumber("x", id)),
+                type.formatValue(getNumber("y", id))),
         name,
         table,
         List.of(createRow(id, table.columns())),
@@ -219,7 +232,8 @@ final class StatementGenerator {
     Column added = new Column(++lastId, dropped.name());
     return createChange(
         Kind.DEFINITION,
-        "ALTER TABLE %1$s DROP COLUMN %2$s, ADD COLUMN %2$s TEXT".formatted(name, dropped.name()),
+        "ALTER TABLE %1$s DROP COLUMN %2$s, ADD COLUMN %2$s %3$s"
+            .formatted(name, dropped.name(), type.getSqlName()),
         0,
         0,
         later -> {
@@ -251,8 +265,13 @@ final class StatementGenerator {
 
   private Row createRow(long id, List<Column> columns) {
     Map<Long, String> values = new HashMap<>();
-    columns.forEach(column -> values.put(column.columnId(), column.name() + id));
+    columns.forEach(
+        column -> values.put(column.columnId(), type.formatValue(getNumber(column.name(), id))));
     return new Row(++lastId, id, values);
+  }
+
+  private static long getNumber(String columnName, long id) {
+    return 2 * id + (columnName.equals("x") ? 0 : 1);
   }
 
   private static String formatView(String tableName) {
