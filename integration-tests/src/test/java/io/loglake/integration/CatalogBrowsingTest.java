@@ -3,6 +3,7 @@ package io.loglake.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.loglake.integration.postgres.PostgresComparison;
 import io.loglake.server.local.SqlConnections;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -141,6 +142,55 @@ final class CatalogBrowsingTest {
             "True False False",
             "[('id', 'BIGINT', False), ('seen_at', 'TIMESTAMP', True), ('Label', 'TEXT', True), ('price', 'NUMERIC(12, 2)', True), ('tags', 'JSON', True)]",
             "[(Decimal('1.50'), {'a': 'b'})]");
+  }
+
+  @Test
+  void listsAPrimaryKeyAsPostgresDoes() throws SQLException {
+    try (PostgresComparison session = PostgresComparison.open()) {
+      session.assertSameResults(
+          "CREATE TABLE key_listed (note TEXT, \"Day\" DATE, id BIGINT, PRIMARY KEY (id, \"Day\"))",
+          "CREATE TABLE key_named (id INTEGER CONSTRAINT by_id PRIMARY KEY)",
+          "SELECT conname, conkey, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid IN ('key_listed'::regclass, 'key_named'::regclass) ORDER BY 1",
+          "SELECT n, unnest(a), unnest(ARRAY['x', 'y']), generate_subscripts(a, 1) FROM (VALUES (1, ARRAY[7, 8, 9]), (2, ARRAY[5]), (3, NULL)) v (n, a) ORDER BY 1, 3, 2",
+          "SELECT indexname, indexdef FROM pg_indexes WHERE tablename = 'key_listed'",
+          "SELECT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY(indkey) WHERE indrelid = 'key_listed'::regclass AND indisprimary ORDER BY attnum",
+          "SELECT constraint_name, column_name, ordinal_position FROM information_schema.table_constraints c JOIN information_schema.key_column_usage USING (constraint_name) WHERE c.table_name = 'key_listed' AND constraint_type = 'PRIMARY KEY' ORDER BY 3");
+      assertThat(readKeyMetadata(session.logLake()))
+          .hasSize(4)
+          .isEqualTo(readKeyMetadata(session.postgres()));
+    }
+    Programs.Outcome outcome =
+        Programs.runPython(
+            """
+            import sys
+            import sqlalchemy
+            engine = sqlalchemy.create_engine(sys.argv[1].replace("postgresql:", "postgresql+psycopg:"))
+            table = sqlalchemy.Table("key_listed", sqlalchemy.MetaData(), autoload_with=engine)
+            print(table.primary_key.name, table.primary_key.columns.keys(), table.indexes)
+            """,
+            cluster.getSqlUrl());
+    assertThat(outcome.output().strip())
+        .as(outcome.errorOutput())
+        .isEqualTo("key_listed_pkey ['id', 'Day'] set()");
+  }
+
+  private static List<String> readKeyMetadata(Connection connection) throws SQLException {
+    DatabaseMetaData metadata = connection.getMetaData();
+    List<String> rows =
+        new ArrayList<>(
+            readColumns(
+                metadata.getPrimaryKeys(null, "public", "key_listed"),
+                "PK_NAME",
+                "KEY_SEQ",
+                "COLUMN_NAME"));
+    rows.addAll(
+        readColumns(
+            metadata.getIndexInfo(null, "public", "key_listed", true, false),
+            "INDEX_NAME",
+            "ORDINAL_POSITION",
+            "COLUMN_NAME",
+            "ASC_OR_DESC"));
+    return rows;
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.loglake.sql;
 import static io.loglake.sql.SystemSchema.createRow;
 
 import io.loglake.core.table.Column;
+import io.loglake.core.table.PrimaryKey;
 import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class CatalogTables {
   /** PostgreSQL gives user objects identifiers from here on. */
   private static final long FIRST_TABLE_OID = 16384;
+
+  private static final long FIRST_INDEX_OID = 1_650_000_000L;
 
   /** View identifiers descend from here, so they do not meet those of tables. */
   private static final long LAST_VIEW_OID = Integer.MAX_VALUE;
@@ -273,6 +276,12 @@ final class CatalogTables {
     if (column.fieldId() == schema.bucketFieldId()) {
       roles.add("bucket_by");
     }
+    if (PrimaryKey.listColumnNames(table.options()).contains(column.name())) {
+      roles.add(PrimaryKey.COLUMNS_OPTION);
+    }
+    if (column.name().equals(table.options().get(PrimaryKey.SEQUENCE_COLUMN_OPTION))) {
+      roles.add(PrimaryKey.SEQUENCE_COLUMN_OPTION);
+    }
     if (column.path() != null) {
       roles.add("path " + column.path());
     }
@@ -297,6 +306,11 @@ final class CatalogTables {
    */
   static long computeOid(long tableId) {
     return FIRST_TABLE_OID + tableId % 1_618_033_989L;
+  }
+
+  /** Returns the OID of a table's primary key and of its index, between tables and views. */
+  static long computeIndexOid(long tableId) {
+    return FIRST_INDEX_OID + tableId % 381_966_011L;
   }
 
   static long computeOid(ViewDefinition view) {

@@ -3,7 +3,10 @@ package io.loglake.sql;
 import static io.loglake.sql.SystemSchema.createRow;
 
 import com.google.common.collect.Lists;
+import io.loglake.catalog.PrimaryKeys;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.PrimaryKey;
+import io.loglake.core.table.RelationName;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.sql.SchemaDirectory.Schema;
@@ -20,7 +23,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The system tables of comments, of dropped columns, and of the relations that views read. */
+/**
+ * The system tables of comments, dropped columns, primary keys, and the relations that views read.
+ */
 final class DescriptionTables {
   private DescriptionTables() {}
 
@@ -42,6 +47,35 @@ final class DescriptionTables {
         environment ->
             environment.listAccessibleTables().stream()
                 .flatMap(table -> streamDroppedColumns(table.getDefinition())));
+    systemSchema.defineTable(
+        "primary_keys",
+        "schema_name text, table_name text, constraint_name text, column_names text[], column_numbers int4[], table_oid oid, index_oid oid",
+        Dependency.DEFINITIONS,
+        environment ->
+            environment.listAccessibleTables().stream()
+                .flatMap(table -> streamKeys(environment.getPrivileges(), table.getDefinition())));
+  }
+
+  /** Omits a key with a column whose name {@code viewer} may not see. */
+  private static Stream<List<@Nullable Object>> streamKeys(
+      Privileges viewer, TableDefinition table) {
+    RelationName name = viewer.parseCatalogName(table.name());
+    IntPredicate columnFilter = viewer.createColumnFilter(RelationId.ofTable(table.tableId()));
+    return PrimaryKey.findKey(table).stream()
+        .map(PrimaryKey::columns)
+        .filter(columns -> columns.stream().mapToInt(Column::fieldId).allMatch(columnFilter))
+        .map(
+            columns ->
+                createRow(
+                    name.schemaName(),
+                    name.name(),
+                    PrimaryKeys.getConstraintName(table, name),
+                    columns.stream().map(Column::name).toList(),
+                    columns.stream()
+                        .map(column -> table.schema().getColumnIndex(column.fieldId()) + 1L)
+                        .toList(),
+                    CatalogTables.computeOid(table.tableId()),
+                    CatalogTables.computeIndexOid(table.tableId())));
   }
 
   private static Stream<List<@Nullable Object>> streamDroppedColumns(TableDefinition table) {

@@ -56,8 +56,14 @@ final class DeferredColumns {
   /** EXISTS, which becomes a semi join where it is a conjunct of a filter. */
   record Exists(Subquery subquery) implements Definition {}
 
-  /** A set-returning function in the select list; {@code value} is an output of its rows. */
-  record SetFunction(SqlNode node, Subquery rows, Expression value) implements Definition {}
+  /**
+   * A set-returning function in the select list; {@code value} is an output of its rows.
+   *
+   * @param indexedRows null unless the function can run beside another one
+   */
+  record SetFunction(
+      SqlNode node, Subquery rows, Expression value, @Nullable IndexedRows indexedRows)
+      implements Definition {}
 
   private final ColumnAllocator allocator;
   private final Map<ColumnReference, Definition> definitions = new LinkedHashMap<>();
@@ -134,7 +140,10 @@ final class DeferredColumns {
       case SetFunction function ->
           defineColumn(
               new SetFunction(
-                  function.node(), function.rows().transformArguments(transform), function.value()),
+                  function.node(),
+                  function.rows().transformArguments(transform),
+                  function.value(),
+                  function.indexedRows()),
               column.type());
       case null, default -> column;
     };
@@ -218,7 +227,24 @@ final class DeferredColumns {
         listDefinitions(WindowCall.class).keySet().stream()
             .filter(column -> ids.get(column.index()))
             .toList();
-    return attachOperators(attachOperators(input, windows), expressions);
+    return attachOperators(attachSetFunctions(attachOperators(input, windows), ids), expressions);
+  }
+
+  /** Attaches the set-returning functions among {@code ids}, if several can run side by side. */
+  private Relation attachSetFunctions(Relation input, BitSet ids) {
+    Map<ColumnReference, SetFunction> functions = listDefinitions(SetFunction.class);
+    functions.keySet().removeIf(column -> !ids.get(column.index()));
+    List<Expression> operands =
+        functions.keySet().stream().flatMap(column -> listOperands(column).stream()).toList();
+    return functions.values().stream().map(SetFunction::node).distinct().count() < 2
+            || functions.values().stream().anyMatch(function -> function.indexedRows() == null)
+            || containsSetFunction(operands)
+            || input.isAlwaysEmpty()
+        ? input
+        : IndexedRows.zipFunctions(
+            allocator,
+            attachOperators(input, ExpressionSimplifier.simplifyAll(operands)),
+            functions);
   }
 
   boolean containsSetFunction(Collection<? extends Expression> expressions) {
@@ -320,7 +346,8 @@ final class DeferredColumns {
         if (listDefinitions(SetFunction.class).values().stream()
             .anyMatch(other -> other.node() != function.node())) {
           throw BindErrors.createUnsupportedError(
-              function.node(), "more than one set-returning function in a select list");
+              function.node(),
+              "more than one set-returning function in a select list, other than unnest and generate_subscripts,");
         }
         yield new Decorrelator(
                 allocator,

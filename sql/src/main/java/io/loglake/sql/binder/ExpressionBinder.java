@@ -284,7 +284,8 @@ record ExpressionBinder(
   }
 
   /**
-   * There are no composite values, but drivers select fields in queries over empty catalog tables.
+   * There are no composite values, but drivers select fields in queries over empty catalog tables,
+   * and those of {@code _pg_expandarray}, which returns an array of {@code x} and {@code n}.
    */
   private Expression bindFieldSelection(SqlCall call) {
     Expression value = bindExpression(call.operand(0));
@@ -292,6 +293,11 @@ record ExpressionBinder(
         || ExpressionSimplifier.simplifyExpression(value) instanceof Literal literal
             && literal.value() == null) {
       return new Literal(null, DataType.INTEGER);
+    }
+    int fieldIndex = List.of("x", "n").indexOf(call.<SqlIdentifier>operand(1).names.getLast());
+    if (fieldIndex >= 0 && value.type().equals(DataType.createArray(DataType.INTEGER))) {
+      return getCoercion()
+          .createCall("element_at", value, new Literal(fieldIndex + 1L, DataType.INTEGER));
     }
     throw BindErrors.createUnsupportedError(call, "field selection");
   }

@@ -146,7 +146,11 @@ final class TableFunctions {
             .deferred()
             .defineColumn(
                 new DeferredColumns.SetFunction(
-                    call, correlation.createSubquery(rows.relation()), value),
+                    call,
+                    correlation.createSubquery(rows.relation()),
+                    value,
+                    IndexedRows.describeCall(
+                        coercion, FunctionBinder.getFunctionName(call), arguments)),
                 value.type());
     return coercion.getDeclaredTypes().inheritType(result, value);
   }

@@ -43,14 +43,21 @@ WHERE column_name IS NULL;
 
 CREATE VIEW information_schema.role_table_grants AS SELECT * FROM information_schema.table_privileges;
 
-CREATE TABLE information_schema.table_constraints (constraint_catalog text, constraint_schema text,
-  constraint_name text, table_catalog text, table_schema text, table_name text, constraint_type text);
-CREATE TABLE information_schema.key_column_usage (constraint_catalog text, constraint_schema text,
-  constraint_name text, table_catalog text, table_schema text, table_name text, column_name text,
-  ordinal_position int4, position_in_unique_constraint int4);
-CREATE TABLE information_schema.constraint_column_usage (constraint_catalog text,
-  constraint_schema text, constraint_name text, table_catalog text, table_schema text,
-  table_name text, column_name text);
+CREATE VIEW information_schema.table_constraints AS
+SELECT current_database() AS constraint_catalog, schema_name AS constraint_schema, constraint_name,
+  current_database() AS table_catalog, schema_name AS table_schema, table_name, 'PRIMARY KEY' AS constraint_type
+FROM system.primary_keys;
+
+CREATE VIEW information_schema.key_column_usage AS
+SELECT current_database() AS constraint_catalog, schema_name AS constraint_schema, constraint_name,
+  current_database() AS table_catalog, schema_name AS table_schema, table_name, column_name,
+  number::int AS ordinal_position, NULL::int AS position_in_unique_constraint
+FROM system.primary_keys, unnest(column_names) WITH ORDINALITY AS columns (column_name, number);
+
+CREATE VIEW information_schema.constraint_column_usage AS
+SELECT constraint_catalog, constraint_schema, constraint_name, table_catalog, table_schema, table_name, column_name
+FROM information_schema.key_column_usage;
+
 CREATE TABLE information_schema.referential_constraints (constraint_catalog text,
   constraint_schema text, constraint_name text, unique_constraint_catalog text,
   unique_constraint_schema text, unique_constraint_name text, update_rule text, delete_rule text);

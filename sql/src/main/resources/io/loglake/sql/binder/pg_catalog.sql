@@ -5,20 +5,24 @@ CREATE VIEW pg_catalog.pg_namespace AS
 SELECT schema_oid AS oid, schema_name AS nspname, owner_oid AS nspowner, acl AS nspacl
 FROM system.schemas;
 
+-- relhasindex is false, so that pg_dump writes a primary key once, among the options of its table.
 CREATE VIEW pg_catalog.pg_class AS
 SELECT table_oid AS oid, table_name AS relname,
   schema_oid AS relnamespace,
-  0::oid AS reltype, 0::oid AS reloftype, owner_oid AS relowner, 0::oid AS relam, 0::oid AS relfilenode,
+  0::oid AS reltype, 0::oid AS reloftype, owner_oid AS relowner, (CASE WHEN is_index THEN 403 ELSE 0 END)::oid AS relam, 0::oid AS relfilenode,
   0::oid AS reltablespace, 0 AS relpages,
   (CASE WHEN NOT is_view THEN coalesce(row_count, -1) END)::float8 AS reltuples, 0::oid AS reltoastrelid,
   false AS relhasindex, false AS relisshared, CASE WHEN schema_name LIKE 'pg\_temp\_%' THEN 't' ELSE 'p' END AS relpersistence,
-  CASE WHEN is_view THEN 'v' WHEN is_materialized THEN 'm' ELSE 'r' END AS relkind, column_count AS relnatts,
+  CASE WHEN is_view THEN 'v' WHEN is_materialized THEN 'm' WHEN is_index THEN 'i' ELSE 'r' END AS relkind, column_count AS relnatts,
   0 AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
   false AS relrowsecurity, false AS relforcerowsecurity, true AS relispopulated,
   'd' AS relreplident, false AS relispartition, acl AS relacl,
   CASE WHEN options <> ARRAY['source=none'] THEN options END AS reloptions,
   NULL::text AS relpartbound, 0::oid AS relfrozenxid, 0::oid AS relminmxid
-FROM system.relations;
+FROM (SELECT table_oid, table_name, schema_name, schema_oid, owner_oid, row_count, column_count, is_view,
+    is_materialized, false AS is_index, acl, options FROM system.relations
+  UNION ALL SELECT index_oid, constraint_name, r.schema_name, schema_oid, owner_oid, NULL, cardinality(column_names), false,
+    false, true, NULL, NULL FROM system.primary_keys JOIN system.relations r USING (table_oid)) AS relations;
 
 CREATE VIEW pg_catalog.pg_attribute AS
 SELECT table_oid AS attrelid, column_name AS attname, type_oid AS atttypid, -1 AS attstattarget,
@@ -148,22 +152,33 @@ FROM (SELECT 2618, oid, 1259, ev_class, 'i' FROM pg_catalog.pg_rewrite
 
 CREATE VIEW pg_catalog.pg_get_keywords() AS SELECT word, 'R' AS catcode FROM system.keywords;
 
-CREATE TABLE pg_catalog.pg_am (oid oid, amname text, amtype text,
-  amhandler oid);
+CREATE VIEW pg_catalog.pg_am AS
+SELECT 403::oid AS oid, 'btree' AS amname, 'i' AS amtype, 0::oid AS amhandler;
+
+CREATE VIEW pg_catalog.pg_constraint AS
+SELECT index_oid AS oid, constraint_name AS conname, schema_oid AS connamespace, 'p' AS contype,
+  false AS condeferrable, false AS condeferred, true AS convalidated, table_oid AS conrelid, 0::oid AS contypid,
+  index_oid AS conindid, 0::oid AS conparentid, 0::oid AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype,
+  ' ' AS confmatchtype, column_numbers AS conkey, NULL::int2[] AS confkey, NULL::text AS conbin
+FROM system.primary_keys JOIN system.schemas USING (schema_name);
+
+CREATE VIEW pg_catalog.pg_index AS
+SELECT index_oid AS indexrelid, table_oid AS indrelid, cardinality(column_numbers) AS indnatts,
+  cardinality(column_numbers) AS indnkeyatts, true AS indisunique, false AS indnullsnotdistinct,
+  true AS indisprimary, false AS indisclustered, true AS indisvalid, false AS indisreplident,
+  column_numbers AS indkey, NULL::oid[] AS indclass, NULL::int2[] AS indoption, NULL::text AS indexprs,
+  NULL::text AS indpred, true AS indisready
+FROM system.primary_keys;
+
+CREATE VIEW pg_catalog.pg_indexes AS
+SELECT schema_name AS schemaname, table_name AS tablename, constraint_name AS indexname,
+  pg_get_indexdef(index_oid) AS indexdef
+FROM system.primary_keys;
+
 CREATE TABLE pg_catalog.pg_attrdef (oid oid, adrelid oid, adnum int2, adbin text);
 CREATE TABLE pg_catalog.pg_collation (oid oid, collname text, collnamespace oid,
   collowner oid, collencoding int4);
-CREATE TABLE pg_catalog.pg_constraint (oid oid, conname text, connamespace oid, contype text,
-  condeferrable bool, condeferred bool, convalidated bool, conrelid oid, contypid oid, conindid oid,
-  conparentid oid, confrelid oid, confupdtype text, confdeltype text, confmatchtype text,
-  conkey int2[], confkey int2[], conbin text);
 CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder float4, enumlabel text);
-CREATE TABLE pg_catalog.pg_index (indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2,
-  indisunique bool, indnullsnotdistinct bool, indisprimary bool, indisclustered bool,
-  indisvalid bool, indisreplident bool, indkey int2[], indclass oid[], indoption int2[],
-  indexprs text, indpred text,
-  indisready bool);
-CREATE TABLE pg_catalog.pg_indexes (schemaname text, tablename text, indexname text, indexdef text);
 CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool);
 CREATE TABLE pg_catalog.pg_opclass (oid oid, opcname text, opcdefault bool,
   opcmethod oid, opcnamespace oid, opcowner oid);
@@ -406,13 +421,23 @@ CREATE FUNCTION col_description(class_oid, described_number) AS
     array_position((SELECT array_agg(object_oid::text || '.' || column_number ORDER BY object_oid, column_number) FROM system.comments),
       class_oid::oid::text || '.' || described_number));
 
--- There are no defaults, indexes, constraints, sequences or stored functions.
+-- The only constraints and indexes are primary keys.
+CREATE FUNCTION _loglake_format_key(key_oid) AS
+  (SELECT string_agg(quote_ident(name), ', ' ORDER BY number)
+   FROM system.primary_keys, unnest(column_names) WITH ORDINALITY AS columns (name, number) WHERE index_oid = key_oid);
+CREATE FUNCTION pg_get_constraintdef(key_oid) AS 'PRIMARY KEY (' || _loglake_format_key(key_oid) || ')';
+CREATE FUNCTION pg_get_constraintdef(key_oid, is_pretty) AS pg_get_constraintdef(key_oid);
+CREATE FUNCTION pg_get_indexdef(key_oid) AS
+  (SELECT max(format('CREATE UNIQUE INDEX %I ON %I.%I USING btree (', constraint_name, schema_name, table_name))
+   FROM system.primary_keys WHERE index_oid = key_oid) || _loglake_format_key(key_oid) || ')';
+CREATE FUNCTION pg_get_indexdef(key_oid, column_number, is_pretty) AS
+  CASE WHEN column_number = 0 THEN pg_get_indexdef(key_oid)
+    ELSE quote_ident(element_at((SELECT column_names FROM system.primary_keys WHERE index_oid = key_oid), column_number::int)) END;
+CREATE FUNCTION _pg_expandarray(numbers) AS ARRAY[unnest(numbers), generate_subscripts(numbers, 1)];
+
+-- There are no defaults, sequences or stored functions.
 CREATE FUNCTION pg_get_expr(expression, class_oid) AS NULL::text;
 CREATE FUNCTION pg_get_expr(expression, class_oid, is_pretty) AS NULL::text;
-CREATE FUNCTION pg_get_indexdef(index_oid) AS NULL::text;
-CREATE FUNCTION pg_get_indexdef(index_oid, column_number, is_pretty) AS NULL::text;
-CREATE FUNCTION pg_get_constraintdef(constraint_oid) AS NULL::text;
-CREATE FUNCTION pg_get_constraintdef(constraint_oid, is_pretty) AS NULL::text;
 CREATE FUNCTION pg_get_viewdef(class) AS
   (SELECT definition || ';' FROM system.relations
    WHERE class::text IN (table_oid::text, CASE WHEN is_visible THEN quote_ident(table_name) END,
@@ -424,4 +449,3 @@ CREATE FUNCTION pg_get_serial_sequence(table_name, column_name) AS NULL::text;
 CREATE FUNCTION pg_get_statisticsobjdef_columns(statistics_oid) AS NULL::text;
 CREATE FUNCTION pg_get_function_result(function_oid) AS NULL::text;
 CREATE FUNCTION pg_get_function_arguments(function_oid) AS NULL::text;
-CREATE FUNCTION _pg_expandarray(index_columns) AS NULL::int;
