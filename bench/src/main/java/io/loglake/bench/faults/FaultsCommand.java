@@ -75,6 +75,11 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "Also change tables, retention and users, and check each change.")
   private boolean runsDdl;
 
+  @Option(
+      names = "--keys",
+      description = "Also change three tables with primary keys, each at half of --rate, and check their snapshots.")
+  private boolean checksKeys;
+
   @Option(names = "--rate", description = "Records a second. Default: 2000.")
   private int recordsPerSecond = 2000;
 
@@ -147,7 +152,7 @@ public final class FaultsCommand implements Callable<Integer> {
     printLine("Seed %d; logs and history are in %s", seed, output);
     List<Violation> violations = new ArrayList<>();
     History history =
-        sqlUrls.isEmpty() ? runWithFaults(output, plans, violations) : runAgainstCluster();
+        sqlUrls.isEmpty() ? runWithFaults(output, plans, violations) : runAgainstCluster(violations);
     history.writeFile(output.resolve("history.json.gz"));
     HistoryChecker.Report report = HistoryChecker.checkHistory(history, sqlUrls.isEmpty());
     violations.addAll(report.violations());
@@ -250,19 +255,29 @@ public final class FaultsCommand implements Callable<Integer> {
     return Futures.await(process.onExit()).exitValue();
   }
 
-  private History runAgainstCluster() throws SQLException {
-    try (var workload =
-        new Workload(
-            seed,
-            recordsPerSecond,
-            sqlUrls,
-            KafkaSecurity.createClientProperties(
-                Configuration.load(configurationFile, System.getenv(), settings),
-                kafkaAddresses))) {
+  private History runAgainstCluster(List<Violation> violations) throws SQLException {
+    Map<String, Object> kafkaProperties =
+        KafkaSecurity.createClientProperties(
+            Configuration.load(configurationFile, System.getenv(), settings), kafkaAddresses);
+    try (var workload = new Workload(seed, recordsPerSecond, sqlUrls, kafkaProperties);
+        KeyWorkload keyWorkload = startKeyWorkload(sqlUrls, kafkaProperties)) {
       workload.waitUntilQueryable();
       printLine("Loading table %s for %d s", workload.getTableName(), duration.toSeconds());
       Uninterruptibles.sleepUninterruptibly(duration);
+      finishKeyWorkload(keyWorkload, violations);
       return workload.finishRun(List.of());
+    }
+  }
+
+  private @Nullable KeyWorkload startKeyWorkload(List<String> urls, Map<String, Object> kafkaProperties) throws SQLException {
+    return checksKeys ? new KeyWorkload(seed, Math.ceilDiv(recordsPerSecond, 2), urls, kafkaProperties) : null;
+  }
+
+  private void finishKeyWorkload(@Nullable KeyWorkload workload, List<Violation> violations) {
+    if (workload != null) {
+      KeyWorkload.Report report = workload.finishRun();
+      printLine("keyed_records=%d outcomes=%s", report.recordCount(), report.outcomeCounts());
+      violations.addAll(report.violations());
     }
   }
 
@@ -277,7 +292,8 @@ public final class FaultsCommand implements Callable<Integer> {
               cluster.getLocalCluster().getSettings(), status.kafka());
       try (var workload = new Workload(seed, recordsPerSecond, status.sqlUrls(), kafkaProperties);
           DdlWorkload ddlWorkload =
-              runsDdl ? new DdlWorkload(seed, status.sqlUrls(), kafkaProperties) : null) {
+              runsDdl ? new DdlWorkload(seed, status.sqlUrls(), kafkaProperties) : null;
+          KeyWorkload keyWorkload = startKeyWorkload(status.sqlUrls(), kafkaProperties)) {
         var injector = new FaultInjector(cluster, seed);
         List<History.Fault> faults = new ArrayList<>();
         workload.waitUntilQueryable();
@@ -316,6 +332,7 @@ public final class FaultsCommand implements Callable<Integer> {
           printLine("ddl_rounds=%d", report.completedRoundCount());
           violations.addAll(report.violations());
         }
+        finishKeyWorkload(keyWorkload, violations);
         return workload.finishRun(faults);
       }
     }

@@ -21,6 +21,9 @@ import java.util.stream.Stream;
  * @param key the user or campaign that it selects
  */
 record Query(Kind kind, long firstId, long endId, long minTimeMillis, long key) {
+  /** The {@code endId} of a query without a condition on the id. */
+  static final long ALL_IDS = Long.MAX_VALUE;
+
   static final Query COVERAGE = new Query(Kind.COVERAGE, 0, 0, 0, 0);
   static final Query OFFSETS = new Query(Kind.OFFSETS, 0, 0, 0, 0);
   private static final List<String> FUNNEL_STEPS = List.of("view", "cart", "purchase");
@@ -42,9 +45,9 @@ record Query(Kind kind, long firstId, long endId, long minTimeMillis, long key) 
 
   String toSql(String table) {
     String source =
-        "FROM %s WHERE event_id >= %d AND event_id < %d AND event_time >= TIMESTAMP '%s'"
+        "FROM %s WHERE %sevent_time >= TIMESTAMP '%s'"
             .formatted(
-                table, firstId, endId, TIME_FORMAT.format(Instant.ofEpochMilli(minTimeMillis)));
+                table, endId == ALL_IDS ? "" : "event_id >= %d AND event_id < %d AND ".formatted(firstId, endId), TIME_FORMAT.format(Instant.ofEpochMilli(minTimeMillis)));
     return switch (kind) {
       case COVERAGE ->
           "SELECT current_snapshot_id('%s'), _source_partition, max(_source_offset), count(*), sum(event_id), "

@@ -83,6 +83,12 @@ record TestRecord(
     return joinValues(id, timeMillis, type, userId, campaignId, url, amount, slot);
   }
 
+  TestRecord addAmount(long increment) {
+    return amount == null || increment == 0
+        ? this
+        : new TestRecord(id, timeMillis, type, userId, campaignId, url, amount.add(BigDecimal.valueOf(increment)), slot, isMalformed);
+  }
+
   byte[] encodeJson() {
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     fields.put("event_id", id);
