@@ -5,10 +5,10 @@ import com.google.common.collect.ListMultimap;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.MaterializedViewKeys;
-import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.storage.ObjectStore;
+import io.loglake.core.table.PrimaryKey;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.format.RowInsertion;
@@ -25,9 +25,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.ConcurrentModificationException;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
@@ -173,7 +175,9 @@ public final class FileImporter {
           table = history.getTable().getDefinition();
           files = checkFiles(table, inputs);
         }
-        return loadFiles(files, history, partDuration, savedRows);
+        Result result = loadFiles(files, inputs, history, partDuration, savedRows);
+        PublicationWait.waitForStagedRecords(catalog, table, reporter);
+        return result;
       } catch (ConcurrentModificationException conflict) {
         reporter.reportOnce(conflict.getMessage() + "; reading the files again");
       } catch (LogLakeException failure) {
@@ -210,10 +214,10 @@ public final class FileImporter {
           ErrorCode.WRONG_OBJECT_TYPE,
           "Only REFRESH changes a materialized view: table=" + table.name());
     }
-    if (table.options().containsKey(TableOptions.PRIMARY_KEY)) {
+    if (PrimaryKey.findKey(table).filter(key -> !key.hasCanonicalValues()).isPresent()) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
-          "An import into a table with a primary key is not supported; use COPY: table="
+          "An import is not supported with the column types of this primary key; use COPY: table="
               + table.name());
     }
     List<InputFile> parquetInputs = new ArrayList<>();
@@ -234,6 +238,7 @@ public final class FileImporter {
 
   private Result loadFiles(
       List<ImportFile> files,
+      List<InputFile> inputs,
       ImportHistory history,
       Duration partDuration,
       SavedRowCounter savedRows) {
@@ -276,7 +281,7 @@ public final class FileImporter {
             partDuration,
             savedRows,
             reporter)) {
-      for (String key : filesByKey.keySet()) {
+      for (String key : sortKeys(filesByKey, inputs, history.getTable().getDefinition())) {
         List<ImportFile> copies = filesByKey.get(key);
         ImportHistory.Entry entry =
             copies.getFirst() instanceof ParquetImportFile file
@@ -290,6 +295,24 @@ public final class FileImporter {
     // A row is committed twice if a restore of an older backup removed it in between.
     long savedCount = Math.min(savedRows.getRowCount(), rowCount);
     return new Result(savedCount, rejectedCount, rowCount - savedCount);
+  }
+
+  /** With a primary key, the order of the arguments decides which record of a key remains. */
+  private static List<String> sortKeys(
+      ListMultimap<String, ImportFile> filesByKey, List<InputFile> inputs, TableDefinition table) {
+    List<String> keys = new ArrayList<>(filesByKey.keySet());
+    if (PrimaryKey.findKey(table).isPresent()) {
+      Map<InputFile, Integer> indexesByInput = new IdentityHashMap<>();
+      inputs.forEach(input -> indexesByInput.put(input, indexesByInput.size()));
+      keys.sort(
+          Comparator.comparingInt(
+              key ->
+                  filesByKey.get(key).stream()
+                      .mapToInt(file -> Objects.requireNonNull(indexesByInput.get(file.getInput())))
+                      .min()
+                      .orElseThrow()));
+    }
+    return keys;
   }
 
   /** Two arguments with equal content may be copies, or parts of one export. */

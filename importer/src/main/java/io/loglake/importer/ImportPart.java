@@ -6,6 +6,7 @@ import io.loglake.catalog.Checkpoint;
 import io.loglake.catalog.DefinitionBatch;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.Column;
+import io.loglake.core.table.PrimaryKey;
 import io.loglake.core.table.TableChange;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableSchema;
@@ -166,7 +167,10 @@ final class ImportPart implements AutoCloseable {
             batch.changeFiles(
                 new Catalog.FileChange(
                     table,
-                    TableChange.Operation.INSERT,
+                    // The files of an APPEND are staged, as records are.
+                    PrimaryKey.findKey(table).isPresent()
+                        ? TableChange.Operation.APPEND
+                        : TableChange.Operation.INSERT,
                     List.of(),
                     files.dataFiles(),
                     List.of(),

@@ -1,10 +1,13 @@
 package io.loglake.sql;
 
+import io.loglake.catalog.PrimaryKeys;
 import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.PrimaryKey;
+import io.loglake.core.table.RelationName;
+import io.loglake.core.table.RowConflictException;
 import io.loglake.core.table.TableDefinition;
 import io.loglake.core.table.TableWrite;
 import io.loglake.core.type.DataType;
@@ -22,10 +25,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses a statement that would leave two rows with one primary key. */
+/**
+ * Refuses a statement that would leave two rows with one primary key in its snapshot. The commit
+ * finds the rows of later snapshots.
+ */
 record PrimaryKeyCheck(Transaction transaction, StatementEnvironment environment) {
   private static final String FIND_DUPLICATE =
       """
@@ -82,21 +89,27 @@ record PrimaryKeyCheck(Transaction transaction, StatementEnvironment environment
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "adding rows to a table with a primary key under snapshot_id is not supported");
     }
-    transaction.recordKeyCheck(table.tableId(), environment.getSnapshot().getSnapshotId());
+    if (PrimaryKey.findCanonicalKey(table).isEmpty()) {
+      // The commit cannot search files for such a key.
+      transaction.recordKeyCheck(table.tableId(), environment.getSnapshot().getSnapshotId());
+    }
+    TableWrite earlier = transaction.getChanges().mergeWrites(table);
+    TableWrite all = PendingChanges.mergeTableWrites(table, List.of(earlier, added));
     if (canRepeatKey(command, PrimaryKey.listColumnNames(table.options()))) {
-      checkUniqueKeys(runner, added);
+      checkUniqueKeys(runner, all, added, duplicates -> createViolation(table, duplicates));
+    } else if (earlier.countInsertedRows() > 0) {
+      // The statement may have updated its transaction's row and a later committed one of that key.
+      checkUniqueKeys(runner, all, added, _ -> new RowConflictException(table.name()));
     }
   }
 
-  private void checkUniqueKeys(PlanRunner runner, TableWrite added) {
+  /** {@code all} has the transaction's changes, and ends with {@code added}. */
+  private void checkUniqueKeys(
+      PlanRunner runner,
+      TableWrite all,
+      TableWrite added,
+      Function<Batch, LogLakeException> errorFactory) {
     TableDefinition table = added.table();
-    TableWrite all =
-        PendingChanges.mergeTableWrites(
-            table, List.of(transaction.getChanges().mergeWrites(table), added));
-    String columnList =
-        PrimaryKey.listColumnNames(table.options()).stream()
-            .map(StatementParser::quoteIdentifier)
-            .collect(Collectors.joining(", "));
     Column bucketKey = table.schema().getColumn(table.schema().bucketFieldId());
     boolean isLookup =
         added.insertedFiles().isEmpty() && added.countInsertedRows() <= MAX_LOOKUP_COUNT;
@@ -108,17 +121,31 @@ record PrimaryKeyCheck(Transaction transaction, StatementEnvironment environment
                 List.of(DataType.createArray(bucketKey.type())),
                 List.of(isLookup ? listValues(added, bucketKey) : List.of()))
             .bindOverWrites(
-                FIND_DUPLICATE.formatted(columnList, filter),
+                FIND_DUPLICATE.formatted(formatColumnList(table), filter),
                 Map.of("all_rows", all, "new_rows", added.selectInsertedRows()));
     ModificationPlanner.runQuery(
         runner,
         query,
         batch -> {
-          throw new LogLakeException(
-              ErrorCode.UNIQUE_VIOLATION,
-              "duplicate key value violates the primary key: table=%s, columns=(%s), values=(%s)"
-                  .formatted(table.name(), columnList, describeKey(table, batch)));
+          throw errorFactory.apply(batch);
         });
+  }
+
+  private LogLakeException createViolation(TableDefinition table, Batch duplicates) {
+    RelationName name = environment.getPrivileges().parseCatalogName(table.name());
+    return new LogLakeException(
+        ErrorCode.UNIQUE_VIOLATION,
+        "duplicate key value violates unique constraint \"%s\": table=%s, %s"
+            .formatted(
+                PrimaryKeys.getConstraintName(table, name),
+                table.name(),
+                describeKey(table, duplicates)));
+  }
+
+  private static String formatColumnList(TableDefinition table) {
+    return PrimaryKey.listColumnNames(table.options()).stream()
+        .map(StatementParser::quoteIdentifier)
+        .collect(Collectors.joining(", "));
   }
 
   private static List<@Nullable Object> listValues(TableWrite write, Column column) {
@@ -134,7 +161,10 @@ record PrimaryKeyCheck(Transaction transaction, StatementEnvironment environment
 
   private String describeKey(TableDefinition table, Batch duplicates) {
     return environment.getPrivileges().canSelectAll(RelationId.ofTable(table.tableId()))
-        ? String.valueOf(Vectors.getValue(duplicates.getColumn(0), DataType.VARCHAR, 0))
-        : "hidden";
+        ? "columns=(%s), values=(%s)"
+            .formatted(
+                formatColumnList(table),
+                Vectors.getValue(duplicates.getColumn(0), DataType.VARCHAR, 0))
+        : "values=hidden";
   }
 }

@@ -77,7 +77,8 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Option(
       names = "--keys",
-      description = "Also change three tables with primary keys, each at half of --rate, and check their snapshots.")
+      description =
+          "Also change three tables with primary keys, each at half of --rate, and check their snapshots.")
   private boolean checksKeys;
 
   @Option(names = "--rate", description = "Records a second. Default: 2000.")
@@ -152,7 +153,9 @@ public final class FaultsCommand implements Callable<Integer> {
     printLine("Seed %d; logs and history are in %s", seed, output);
     List<Violation> violations = new ArrayList<>();
     History history =
-        sqlUrls.isEmpty() ? runWithFaults(output, plans, violations) : runAgainstCluster(violations);
+        sqlUrls.isEmpty()
+            ? runWithFaults(output, plans, violations)
+            : runAgainstCluster(violations);
     history.writeFile(output.resolve("history.json.gz"));
     HistoryChecker.Report report = HistoryChecker.checkHistory(history, sqlUrls.isEmpty());
     violations.addAll(report.violations());
@@ -269,8 +272,11 @@ public final class FaultsCommand implements Callable<Integer> {
     }
   }
 
-  private @Nullable KeyWorkload startKeyWorkload(List<String> urls, Map<String, Object> kafkaProperties) throws SQLException {
-    return checksKeys ? new KeyWorkload(seed, Math.ceilDiv(recordsPerSecond, 2), urls, kafkaProperties) : null;
+  private @Nullable KeyWorkload startKeyWorkload(
+      List<String> urls, Map<String, Object> kafkaProperties) throws SQLException {
+    return checksKeys
+        ? new KeyWorkload(seed, Math.ceilDiv(recordsPerSecond, 2), urls, kafkaProperties)
+        : null;
   }
 
   private void finishKeyWorkload(@Nullable KeyWorkload workload, List<Violation> violations) {

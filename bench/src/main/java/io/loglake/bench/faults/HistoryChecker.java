@@ -43,8 +43,7 @@ final class HistoryChecker {
       Set.of("58030", "57P01", "57P03", "57014", "53000", "53100", "72000");
 
   /** A fault can also outlast the upload timeout of rewritten files. */
-  static final Set<String> DELETION_FAULT_STATES =
-      Sets.union(FAULT_STATES, Set.of("40001"));
+  static final Set<String> DELETION_FAULT_STATES = Sets.union(FAULT_STATES, Set.of("40001"));
 
   /** How long all query nodes together may answer nothing during the fault of a minority. */
   private static final Duration MAX_OUTAGE = Duration.ofSeconds(60);

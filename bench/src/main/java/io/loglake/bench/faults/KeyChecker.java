@@ -72,7 +72,8 @@ final class KeyChecker {
             .formatted(
                 table,
                 "user_id = %d AND event_id %% 5 = 0"
-                    .formatted(TestRecord.HOT_USER_ID + 1 + random.nextInt(TestRecord.USER_COUNT / 10)),
+                    .formatted(
+                        TestRecord.HOT_USER_ID + 1 + random.nextInt(TestRecord.USER_COUNT / 10)),
                 lastStatementId.incrementAndGet(),
                 deletes ? DELETION_EFFECT : 1,
                 model.getRule().getKeyColumns()),
@@ -104,7 +105,8 @@ final class KeyChecker {
         List.of(checksum))) {
       compareAllRows(client, snapshot);
     }
-    compareRows(client, snapshot, "SELECT count(*) FROM " + table, List.of(Integer.toString(rows.size())));
+    compareRows(
+        client, snapshot, "SELECT count(*) FROM " + table, List.of(Integer.toString(rows.size())));
     for (Query query :
         List.of(
             new Query(Query.Kind.FUNNEL, 0, Query.ALL_IDS, 0, 0),

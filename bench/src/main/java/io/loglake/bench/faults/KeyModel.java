@@ -46,7 +46,9 @@ final class KeyModel {
 
     String formatCreateTable(String table) {
       return TestRecord.getCreateTableSql(table)
-          .replace("VARCHAR>)", "VARCHAR>, version BIGINT, statement_id BIGINT, PRIMARY KEY (" + keyColumns + "))")
+          .replace(
+              "VARCHAR>)",
+              "VARCHAR>, version BIGINT, statement_id BIGINT, PRIMARY KEY (" + keyColumns + "))")
           .replace("WITH (", "WITH (" + options + ", ");
     }
   }

@@ -47,7 +47,11 @@ record Query(Kind kind, long firstId, long endId, long minTimeMillis, long key) 
     String source =
         "FROM %s WHERE %sevent_time >= TIMESTAMP '%s'"
             .formatted(
-                table, endId == ALL_IDS ? "" : "event_id >= %d AND event_id < %d AND ".formatted(firstId, endId), TIME_FORMAT.format(Instant.ofEpochMilli(minTimeMillis)));
+                table,
+                endId == ALL_IDS
+                    ? ""
+                    : "event_id >= %d AND event_id < %d AND ".formatted(firstId, endId),
+                TIME_FORMAT.format(Instant.ofEpochMilli(minTimeMillis)));
     return switch (kind) {
       case COVERAGE ->
           "SELECT current_snapshot_id('%s'), _source_partition, max(_source_offset), count(*), sum(event_id), "

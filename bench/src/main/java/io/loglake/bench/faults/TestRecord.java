@@ -86,7 +86,16 @@ record TestRecord(
   TestRecord addAmount(long increment) {
     return amount == null || increment == 0
         ? this
-        : new TestRecord(id, timeMillis, type, userId, campaignId, url, amount.add(BigDecimal.valueOf(increment)), slot, isMalformed);
+        : new TestRecord(
+            id,
+            timeMillis,
+            type,
+            userId,
+            campaignId,
+            url,
+            amount.add(BigDecimal.valueOf(increment)),
+            slot,
+            isMalformed);
   }
 
   byte[] encodeJson() {
