@@ -49,7 +49,7 @@ public final class RunBoundaries {
     return NativeMemory.getLong(lastRows, word);
   }
 
-  int findRun(int row) {
+  public int findRun(int row) {
     return getFirstRun(row >>> 6) + Bitmaps.countBitsBelow(getLastRows(row >>> 6), row);
   }
 

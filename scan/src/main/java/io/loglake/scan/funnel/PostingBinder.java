@@ -101,7 +101,15 @@ final class PostingBinder {
     }
     List<Condition> others = new ArrayList<>(query.otherConditions);
     others.remove(condition);
-    // The builds may have added codes.
+    List<CodedRows> rows = new ArrayList<>();
+    for (SegmentReader reader : readers) {
+      if (!(CodedRows.tryOpen(reader, stepColumn.fieldId()) instanceof CodedRows coded)
+          || (query.selectsNullTimes && coded.runs().getTimes().minMillis() == Long.MIN_VALUE)) {
+        return null;
+      }
+      rows.add(coded);
+    }
+    // The builds and loads may have added codes.
     if (!(SelectedRuns.trySelect(task, query, split, others) instanceof SelectedRuns selected
         && condition.findCodeRanges() instanceof int[] ranges
         && tryUpdateFlags())) {
@@ -109,16 +117,16 @@ final class PostingBinder {
       return null;
     }
     List<PostingFunnel.Cursor> cursors = new ArrayList<>();
-    for (SegmentReader reader : readers.reversed()) {
+    for (int position = readers.size() - 1; position >= 0; position--) {
+      SegmentReader reader = readers.get(position);
       PostingIndex index = new PostingIndex(reader.getIndex(type));
-      if (index.hasNullTimes && query.selectsNullTimes) {
-        return null;
-      }
+      PostingFunnel.Segment segment =
+          new PostingFunnel.Segment(
+              reader, index, rows.get(position), selected.bitmaps().get(reader), flagsByCode);
       for (int range = 0; range < ranges.length; range += 2) {
         for (int code = ranges[range]; code < ranges[range + 1]; code++) {
           if (index.getListStart(code) < index.getListStart(code + 1)) {
-            cursors.add(
-                new PostingFunnel.Cursor(reader, index, selected.bitmaps().get(reader), code));
+            cursors.add(new PostingFunnel.Cursor(segment, code));
           }
         }
       }
@@ -137,7 +145,7 @@ final class PostingBinder {
    * Extends {@link #flagsByCode} to all codes so far, unless the matching ones cannot be listed.
    */
   private boolean tryUpdateFlags() {
-    int codeCount = Math.min(getCodeLimit(task, stepColumn), 1 << LaneIndex.MAX_CODE_BITS);
+    int codeCount = Math.min(getCodeLimit(task, stepColumn), PostingIndex.MAX_CODE_COUNT);
     if (flagsByCode.length == codeCount) {
       return true;
     }

@@ -4,6 +4,7 @@ import static io.loglake.core.ShortLists.sumLongs;
 
 import io.loglake.cache.segment.KeyOrdinals;
 import io.loglake.cache.segment.SegmentReader;
+import io.loglake.scan.filter.RunBoundaries;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,43 +22,56 @@ final class PostingFunnel implements ShardFunnel {
 
   private final PostingScan scan;
 
-  /** The postings of one code in one segment that no part has read yet. */
-  static final class Cursor {
+  /** What the lists of one segment share. */
+  static final class Segment {
     final SegmentReader reader;
     final PostingIndex index;
+    final CodedRows rows;
+    final RunBoundaries boundaries;
     final long runOrdinals;
 
     /** The runs that pass the other conditions, or null for all. */
     final long @Nullable [] selectedRuns;
 
+    /** As {@link #flagsByCode}; the other class is selected until its codes have been read. */
+    final long[] flagsByClass = new long[PostingIndex.CLASS_MASK + 1];
+
+    Segment(
+        SegmentReader reader,
+        PostingIndex index,
+        CodedRows rows,
+        long @Nullable [] selectedRuns,
+        long[] flagsByCode) {
+      this.reader = reader;
+      this.index = index;
+      this.rows = rows;
+      this.selectedRuns = selectedRuns;
+      boundaries = new RunBoundaries(reader);
+      runOrdinals = reader.getKeyOrdinals().getRunOrdinals(reader);
+      for (int stepClass = 0; stepClass < PostingIndex.OTHER_CLASS; stepClass++) {
+        flagsByClass[stepClass] = flagsByCode[index.getStepCode(stepClass)];
+      }
+      flagsByClass[PostingIndex.OTHER_CLASS] = SELECTED;
+    }
+
+    int findFirstRow(int part) {
+      return rows.runs().getStart(new BucketParts(reader).findFirstRun(part));
+    }
+  }
+
+  /** The postings of one code in one segment that no part has read yet. */
+  static final class Cursor {
+    final Segment segment;
     final int end;
     int next;
 
-    Cursor(SegmentReader reader, PostingIndex index, long @Nullable [] selectedRuns, int code) {
-      this.reader = reader;
-      this.index = index;
-      runOrdinals = reader.getKeyOrdinals().getRunOrdinals(reader);
-      this.selectedRuns = selectedRuns;
-      next = index.getListStart(code);
-      end = index.getListStart(code + 1);
-    }
+    /** The row from which the distance of the posting {@link #next} counts. */
+    int row;
 
-    /** Returns the first posting from {@link #next} on that is not before {@code endPart}. */
-    int findPartEnd(int endPart) {
-      if (endPart == BucketParts.COUNT) {
-        return end;
-      }
-      int endRun = new BucketParts(reader).findFirstRun(endPart);
-      int low = next;
-      for (int high = end; low < high; ) {
-        int middle = (low + high) >>> 1;
-        if (index.getRun(index.getPosting(middle)) < endRun) {
-          low = middle + 1;
-        } else {
-          high = middle;
-        }
-      }
-      return low;
+    Cursor(Segment segment, int code) {
+      this.segment = segment;
+      next = segment.index.getListStart(code);
+      end = segment.index.getListStart(code + 1);
     }
   }
 

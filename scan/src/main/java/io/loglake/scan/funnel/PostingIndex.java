@@ -10,24 +10,34 @@ import io.loglake.core.cost.IndexEstimate;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For each code of a column that varies within runs, a <em>posting</em> for each of its rows, in
- * row order: the time, the run, and the code in the column of a funnel's steps. A funnel under a
- * selective condition on that column reads nothing else. Rows with a NULL value have no posting.
+ * For each code of a column that varies within runs, a <em>posting</em> of 16 bits for each of its
+ * rows, in row order: the distance from the previous row, above the row's <em>class</em>. That
+ * stands for one of the most frequent codes in the column of a funnel's steps, or for any other.
+ * Rows with a NULL value or time have no posting.
  */
 final class PostingIndex {
   static final int MAX_CODE_COUNT = 1 << 16;
 
-  private static final IndexEstimate ESTIMATE = new IndexEstimate(0.7, 8, 6);
+  static final int CLASS_BITS = 4;
+  static final int CLASS_MASK = (1 << CLASS_BITS) - 1;
+  static final int DISTANCE_BITS = Character.SIZE - CLASS_BITS;
 
-  final long baseMillis;
-  final boolean hasNullTimes;
+  /** The class of an element without a row, whose distance is shifted by {@link #DISTANCE_BITS}. */
+  static final int SKIP_CLASS = CLASS_MASK;
 
-  private final int width;
-  private final int codeBits;
-  private final int runBits;
+  /** The class of the rows whose code must be read from the column. */
+  static final int OTHER_CLASS = SKIP_CLASS - 1;
+
+  private static final int MAX_DISTANCE = (1 << DISTANCE_BITS) - 1;
+  private static final int FIRST_CLASS_HEADER = 2;
+  private static final int SAMPLE_ROWS = 1 << 15;
+  private static final IndexEstimate ESTIMATE = new IndexEstimate(0.5, 8, 1.9);
+
+  private final Block block;
   private final int listCount;
   private final long listStarts;
   private final long postings;
@@ -57,12 +67,8 @@ final class PostingIndex {
   }
 
   PostingIndex(Block block) {
-    width = (int) block.getHeader(0);
-    codeBits = (int) block.getHeader(1);
-    runBits = (int) block.getHeader(2);
-    listCount = (int) block.getHeader(3);
-    baseMillis = block.getHeader(4);
-    hasNullTimes = block.getHeader(5) != 0;
+    this.block = block;
+    listCount = (int) block.getHeader(1);
     listStarts = block.getSection(0);
     postings = block.getSection(1);
   }
@@ -72,20 +78,13 @@ final class PostingIndex {
     return NativeMemory.getInt(listStarts, Math.min(code, listCount));
   }
 
-  long getPosting(int index) {
-    return NativeMemory.getUnsigned(postings, width, index);
+  int getPosting(int index) {
+    return NativeMemory.getUnsignedShort(postings, index);
   }
 
-  int getStepCode(long posting) {
-    return (int) posting & (1 << codeBits) - 1;
-  }
-
-  int getRun(long posting) {
-    return (int) (posting >>> codeBits) & (1 << runBits) - 1;
-  }
-
-  long getTimeMillis(long posting) {
-    return baseMillis + (posting >>> codeBits + runBits);
+  /** {@code stepClass} must be below {@link #OTHER_CLASS}. */
+  int getStepCode(int stepClass) {
+    return (int) block.getHeader(FIRST_CLASS_HEADER + stepClass);
   }
 
   /**
@@ -101,64 +100,90 @@ final class PostingIndex {
   private static @Nullable Block tryBuild(CodedRows rows, FixedColumn values) {
     Runs runs = rows.runs();
     int listCount = values.getDictionary().getCodeLimit();
-    if (listCount > MAX_CODE_COUNT || rows.getCodeBits() > LaneIndex.MAX_CODE_BITS) {
+    int stepCodeLimit = rows.column().getDictionary().getCodeLimit();
+    if (listCount > MAX_CODE_COUNT || stepCodeLimit > MAX_CODE_COUNT) {
       return null;
     }
     int[] codes = new int[Runs.MAX_RUN_LENGTH];
     int[] starts = new int[listCount + 1];
-    long maxMillis = runs.getTimes().maxMillis();
-    long baseMillis = maxMillis;
+    int[] lastRows = new int[listCount];
     for (int run = 0; run < runs.getRunCount(); run++) {
-      if (runs.getMinTime(run) != Long.MIN_VALUE) {
-        baseMillis = Math.min(baseMillis, runs.getMinTime(run));
-        values.readCodes(run, 0, runs.getLength(run), codes, 0);
-        for (int offset = 0, length = runs.getLength(run); offset < length; offset++) {
-          starts[codes[offset] + 1]++;
-        }
+      int length = countListedRows(runs, run);
+      values.readCodes(run, 0, length, codes, 0);
+      for (int offset = 0, start = runs.getStart(run); offset < length; offset++) {
+        int code = codes[offset];
+        int skippedCount = (start + offset - lastRows[code]) >>> DISTANCE_BITS;
+        starts[code + 1] += 1 + (skippedCount + MAX_DISTANCE - 1) / MAX_DISTANCE;
+        lastRows[code] = start + offset;
       }
     }
     starts[1] = 0;
     Arrays.parallelPrefix(starts, Integer::sum);
-    int runBits = StepMasks.getBitLength(runs.getRunCount());
-    int width =
-        Math.ceilDiv(
-            rows.getCodeBits() + runBits + StepMasks.getBitLength(maxMillis - baseMillis),
-            Byte.SIZE);
-    if (width > Long.BYTES) {
-      return null;
+
+    long[] header = new long[FIRST_CLASS_HEADER + OTHER_CLASS];
+    header[0] = 1;
+    header[1] = listCount;
+    byte[] classByStepCode = new byte[stepCodeLimit];
+    Arrays.fill(classByStepCode, (byte) OTHER_CLASS);
+    int[] frequentCodes = listFrequentCodes(rows, stepCodeLimit);
+    for (int stepClass = 0; stepClass < frequentCodes.length; stepClass++) {
+      header[FIRST_CLASS_HEADER + stepClass] = frequentCodes[stepClass];
+      classByStepCode[frequentCodes[stepClass]] = (byte) stepClass;
     }
-    long hasNullTimes = runs.getTimes().minMillis() == Long.MIN_VALUE ? 1 : 0;
-    Block block =
-        Block.allocate(
-            new long[] {width, rows.getCodeBits(), runBits, listCount, baseMillis, hasNullTimes},
-            (long) Integer.BYTES * starts.length,
-            (long) width * starts[listCount]);
-    block.getWritableSection(0).copyFrom(MemorySegment.ofArray(starts));
-    new PostingIndex(block).writePostings(rows, values, starts);
-    return block;
+    char[] postings = encodePostings(rows, values, starts.clone(), classByStepCode);
+    return Block.create(header, MemorySegment.ofArray(starts), MemorySegment.ofArray(postings));
   }
 
-  private void writePostings(CodedRows rows, FixedColumn values, int[] nextIndexes) {
+  private static int countListedRows(Runs runs, int run) {
+    return runs.getMinTime(run) == Long.MIN_VALUE ? 0 : runs.getLength(run);
+  }
+
+  /** Returns up to {@link #OTHER_CLASS} codes, by their counts in a sample of the runs. */
+  private static int[] listFrequentCodes(CodedRows rows, int codeLimit) {
     Runs runs = rows.runs();
+    int[] counts = new int[codeLimit];
+    int[] codes = new int[Runs.MAX_RUN_LENGTH];
+    for (int run = 0; run < runs.getRunCount(); run += 1 + runs.getRowCount() / SAMPLE_ROWS) {
+      rows.column().readCodes(run, 0, runs.getLength(run), codes, 0);
+      for (int offset = 0; offset < runs.getLength(run); offset++) {
+        counts[codes[offset]]++;
+      }
+    }
+    return IntStream.range(0, codeLimit)
+        .filter(code -> counts[code] > 0)
+        .mapToLong(code -> (long) -counts[code] << Integer.SIZE | code)
+        .sorted()
+        .limit(OTHER_CLASS)
+        .mapToInt(sortKey -> (int) sortKey)
+        .toArray();
+  }
+
+  private static char[] encodePostings(
+      CodedRows rows, FixedColumn values, int[] nextIndexes, byte[] classByStepCode) {
+    Runs runs = rows.runs();
+    char[] postings = new char[nextIndexes[nextIndexes.length - 1]];
+    int[] lastRows = new int[nextIndexes.length];
     int[] codes = new int[Runs.MAX_RUN_LENGTH];
     int[] stepCodes = new int[Runs.MAX_RUN_LENGTH];
-    long otherBytes = ~(-1L >>> -Byte.SIZE * width);
     for (int run = 0; run < runs.getRunCount(); run++) {
-      int length = runs.getMinTime(run) == Long.MIN_VALUE ? 0 : runs.getLength(run);
+      int length = countListedRows(runs, run);
       values.readCodes(run, 0, length, codes, 0);
       rows.column().readCodes(run, 0, length, stepCodes, 0);
       for (int offset = 0, start = runs.getStart(run); offset < length; offset++) {
-        if (codes[offset] != 0) {
-          long time = runs.getMinTime(run) - baseMillis + rows.times().getOffset(start + offset);
-          long address = postings + (long) width * nextIndexes[codes[offset]]++;
-          NativeMemory.setLong(
-              address,
-              0,
-              NativeMemory.getLong(address, 0) & otherBytes
-                  | (time << runBits | run) << codeBits
-                  | stepCodes[offset]);
+        int code = codes[offset];
+        if (code == 0) {
+          continue;
         }
+        int distance = start + offset - lastRows[code];
+        lastRows[code] = start + offset;
+        for (int rest = distance >>> DISTANCE_BITS; rest > 0; rest -= MAX_DISTANCE) {
+          postings[nextIndexes[code]++] =
+              (char) (Math.min(rest, MAX_DISTANCE) << CLASS_BITS | SKIP_CLASS);
+        }
+        postings[nextIndexes[code]++] =
+            (char) (distance << CLASS_BITS | classByStepCode[stepCodes[offset]]);
       }
     }
+    return postings;
   }
 }

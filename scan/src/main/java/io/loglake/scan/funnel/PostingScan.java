@@ -1,16 +1,37 @@
 package io.loglake.scan.funnel;
 
+import io.loglake.cache.block.Prefetcher;
+import io.loglake.cache.column.FixedColumn;
+import io.loglake.cache.column.Runs;
+import io.loglake.core.table.TimeRange;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Computes the units of one part from their postings. Only those with the first two steps sort
- * their events. Its buffers are reused between parts and queries.
+ * Computes the units of one part from their postings. Only those with the first two steps read and
+ * sort the times of their events. Its buffers are reused between parts and queries.
  */
 final class PostingScan {
+  private static final int STEP_ROW_INTS = 4;
+
   private final FunnelContext context;
   private final FunnelUnits units;
   private final RunUnits batch;
   private final UnitEvents events;
-  private final long[] batchTimes = new long[RunUnits.MAX_COUNT];
-  private final int[] batchSteps = new int[RunUnits.MAX_COUNT];
+
+  /** Beside {@link RunUnits#runs}: each posting's row, and its flags as for its code. */
+  private final int[] batchRows = new int[RunUnits.MAX_COUNT];
+
+  private final long[] batchFlags = new long[RunUnits.MAX_COUNT];
+
+  /** The positions in the batch of the postings of {@link PostingIndex#OTHER_CLASS}. */
+  private final int[] otherPositions = new int[RunUnits.MAX_COUNT];
+
+  private int otherCount;
+
+  /** The rows with a step, each as {@link #STEP_ROW_INTS} ints: its unit, steps, run and row. */
+  private int[] stepRows = new int[0];
+
+  private int stepRowEnd;
   private int rowCount;
 
   /** The other paths may use {@code units}, {@code batch} and {@code events} between calls. */
@@ -27,18 +48,17 @@ final class PostingScan {
     units.clear(funnel.ordinals.getLimit());
     events.count = 0;
     rowCount = 0;
-    for (PostingFunnel.Cursor cursor : funnel.cursors) {
-      for (int end = cursor.findPartEnd(endPart); cursor.next < end; ) {
-        context.checkCanceled();
-        int count = readBatch(cursor, end, funnel.flagsByCode);
-        if (count > 0) {
-          if (query.isGrouped()) {
-            query.bindGroupings(funnel.ordinals, cursor.reader);
-          }
-          batch.findUnits(cursor.runOrdinals, count);
-          addEvents(count);
-        }
-      }
+    stepRowEnd = 0;
+    int[] cursorEnds = new int[funnel.cursors.size()];
+    for (int position = 0; position < cursorEnds.length; position++) {
+      readPostings(funnel, funnel.cursors.get(position), endPart);
+      cursorEnds[position] = stepRowEnd;
+    }
+    for (int position = 0; position < cursorEnds.length; position++) {
+      addEvents(
+          funnel.cursors.get(position).segment.rows,
+          position == 0 ? 0 : cursorEnds[position - 1],
+          cursorEnds[position]);
     }
     for (int unit = 0; unit < units.count; unit++) {
       units.levels[unit] = units.seenSteps[unit] & 1;
@@ -47,7 +67,6 @@ final class PostingScan {
       units.eventResults = context.memory.grow(units.eventResults, units.count);
     }
     UnitResults results = units.getResults();
-    events.retainUnits(units.seenSteps, query.getRequiredSteps());
     if (events.count > 0) {
       events.matchEvents(results);
     }
@@ -59,38 +78,159 @@ final class PostingScan {
     return rowCount;
   }
 
-  /** Advances {@code cursor} toward {@code end}, and returns the number of its selected rows. */
-  private int readBatch(PostingFunnel.Cursor cursor, int end, long[] flagsByCode) {
+  private void readPostings(PostingFunnel funnel, PostingFunnel.Cursor cursor, int endPart) {
     FunnelQuery query = context.getQuery();
-    PostingIndex index = cursor.index;
-    long[] selectedRuns = cursor.selectedRuns;
-    int[] runs = batch.runs;
-    int position = cursor.next;
-    int count = 0;
-    for (; position < end && count < runs.length; position++) {
-      long posting = index.getPosting(position);
-      long time = index.getTimeMillis(posting);
-      long flags = flagsByCode[index.getStepCode(posting)];
-      int run = index.getRun(posting);
-      runs[count] = run;
-      batchTimes[count] = time;
-      batchSteps[count] = (int) flags;
-      // The sign of either difference tells that the row is outside the time range.
-      long isSelected =
-          flags >>> Integer.SIZE & ~(time - query.minTime | query.maxTime - time) >>> 63;
-      count +=
-          (int) isSelected & (selectedRuns == null ? 1 : (int) (selectedRuns[run >>> 6] >>> run));
+    PostingFunnel.Segment segment = cursor.segment;
+    TimeRange times = segment.rows.runs().getTimes();
+    int endRow = segment.findFirstRow(endPart);
+    for (int count; (count = decodeBatch(cursor, endRow)) > 0; ) {
+      context.checkCanceled();
+      for (int position = 0; position < count; position++) {
+        batch.runs[position] = segment.boundaries.findRun(batchRows[position]);
+      }
+      readOtherFlags(segment.rows, funnel.flagsByCode);
+      if (times.minMillis() < query.minTime || times.maxMillis() > query.maxTime) {
+        deselectByTime(segment.rows, count);
+      }
+      count = retainSelectedRows(segment.selectedRuns, count);
+      if (count > 0) {
+        if (query.isGrouped()) {
+          query.bindGroupings(funnel.ordinals, segment.reader);
+        }
+        batch.findUnits(segment.runOrdinals, count);
+        addStepRows(count);
+      }
     }
-    cursor.next = position;
+  }
+
+  /**
+   * Advances {@code cursor} toward {@code endRow}, and returns the number of rows that their class
+   * may select, which is 0 only at the end.
+   */
+  private int decodeBatch(PostingFunnel.Cursor cursor, int endRow) {
+    PostingIndex index = cursor.segment.index;
+    long[] flagsByClass = cursor.segment.flagsByClass;
+    int next = cursor.next;
+    int row = cursor.row;
+    int count = 0;
+    int others = 0;
+    for (; next < cursor.end && count < RunUnits.MAX_COUNT; next++) {
+      int posting = index.getPosting(next);
+      int stepClass = posting & PostingIndex.CLASS_MASK;
+      int isSkip = StepMasks.testLess(PostingIndex.OTHER_CLASS, stepClass);
+      int nextRow =
+          row + (posting >>> PostingIndex.CLASS_BITS << (PostingIndex.DISTANCE_BITS & -isSkip));
+      if (nextRow >= endRow) {
+        break;
+      }
+      row = nextRow;
+      long flags = flagsByClass[stepClass];
+      batchRows[count] = row;
+      batchFlags[count] = flags;
+      otherPositions[others] = count;
+      others += 1 - StepMasks.testNonZero(stepClass ^ PostingIndex.OTHER_CLASS);
+      count += (int) (flags >>> Integer.SIZE);
+    }
+    cursor.next = next;
+    cursor.row = row;
+    otherCount = others;
     return count;
   }
 
-  private void addEvents(int count) {
+  private void readOtherFlags(CodedRows rows, long[] flagsByCode) {
+    FixedColumn column = rows.column();
+    boolean isFlat = column.getEntryCount() == rows.runs().getRowCount();
+    for (int other = 0; other < otherCount; other++) {
+      int position = otherPositions[other];
+      int run = batch.runs[position];
+      int row = batchRows[position];
+      long code =
+          isFlat
+              ? column.getEntry(row)
+              : column.isConstant(run)
+                  ? column.getRunValue(run)
+                  : column.getEntry(column.getFirstEntry(run) + row - rows.runs().getStart(run));
+      batchFlags[position] = flagsByCode[(int) code];
+    }
+  }
+
+  /** Reads the times of only those rows whose run a bound of the time range cuts. */
+  private void deselectByTime(CodedRows rows, int count) {
+    Runs runs = rows.runs();
+    long minTime = context.getQuery().minTime;
+    long maxTime = context.getQuery().maxTime;
+    for (int position = 0; position < count; position++) {
+      long runMin = runs.getMinTime(batch.runs[position]);
+      long runMax = runMin + runs.getSpan(batch.runs[position]);
+      // -1 if the run is partly outside the range, and not before or after it; otherwise 0.
+      int isCut =
+          (int)
+              (((runMin - minTime | maxTime - runMax) & ~(runMax - minTime | maxTime - runMin))
+                  >> 63);
+      long time = runMin + (rows.times().getOffset(batchRows[position] & isCut) & isCut);
+      batchFlags[position] &= ~((time - minTime | maxTime - time) >> 63);
+    }
+  }
+
+  private int retainSelectedRows(long @Nullable [] selectedRuns, int count) {
+    int keptCount = 0;
+    for (int position = 0; position < count; position++) {
+      int run = batch.runs[position];
+      long flags = batchFlags[position];
+      batch.runs[keptCount] = run;
+      batchRows[keptCount] = batchRows[position];
+      batchFlags[keptCount] = flags;
+      keptCount +=
+          (int) (flags >>> Integer.SIZE)
+              & (selectedRuns == null ? 1 : (int) (selectedRuns[run >>> 6] >>> run));
+    }
+    return keptCount;
+  }
+
+  private void addStepRows(int count) {
     rowCount += count;
-    events.reserveEvents(count);
-    for (int row = 0; row < count; row++) {
-      units.seenSteps[batch.units[row]] |= batchSteps[row];
-      events.addEventIfStep(batch.units[row], batchTimes[row], batchSteps[row]);
+    stepRows = context.memory.grow(stepRows, stepRowEnd + (long) STEP_ROW_INTS * count);
+    int[] target = stepRows;
+    int end = stepRowEnd;
+    for (int position = 0; position < count; position++) {
+      int steps = (int) batchFlags[position];
+      units.seenSteps[batch.units[position]] |= steps;
+      target[end] = batch.units[position];
+      target[end + 1] = steps;
+      target[end + 2] = batch.runs[position];
+      target[end + 3] = batchRows[position];
+      end += STEP_ROW_INTS * StepMasks.testNonZero(steps);
+    }
+    stepRowEnd = end;
+  }
+
+  /**
+   * Adds those of the {@link #stepRows} in {@code from..to} whose units have the required steps.
+   */
+  private void addEvents(CodedRows rows, int from, int to) {
+    int[] source = stepRows;
+    int required = context.getQuery().getRequiredSteps();
+    int end = from;
+    for (int start = from; start < to; start += STEP_ROW_INTS) {
+      int unit = source[start];
+      source[end] = unit;
+      source[end + 1] = source[start + 1];
+      source[end + 2] = source[start + 2];
+      source[end + 3] = source[start + 3];
+      end += STEP_ROW_INTS & (StepMasks.testLess(units.seenSteps[unit] & required, required) - 1);
+    }
+    // A loop of loads alone overlaps their cache misses.
+    int sum = 0;
+    for (int start = from; start < end; start += STEP_ROW_INTS) {
+      sum += rows.times().getOffset(source[start + 3]) + rows.runs().getSpan(source[start + 2]);
+    }
+    Prefetcher.keepLoads(sum);
+    events.reserveEvents((end - from) / STEP_ROW_INTS);
+    for (int start = from; start < end; start += STEP_ROW_INTS) {
+      events.addEventIfStep(
+          source[start],
+          rows.runs().getMinTime(source[start + 2]) + rows.times().getOffset(source[start + 3]),
+          source[start + 1]);
     }
   }
 }

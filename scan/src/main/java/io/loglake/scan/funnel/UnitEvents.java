@@ -68,18 +68,6 @@ final class UnitEvents {
     count += StepMasks.testNonZero(steps);
   }
 
-  /** Removes the events of each unit whose {@code stepsByUnit} lack one of {@code required}. */
-  void retainUnits(int[] stepsByUnit, int required) {
-    int keptCount = 0;
-    for (int event = 0; event < count; event++) {
-      units[keptCount] = units[event];
-      times[keptCount] = times[event];
-      masks[keptCount] = masks[event];
-      keptCount += 1 - StepMasks.testLess(stepsByUnit[units[event]] & required, required);
-    }
-    count = keptCount;
-  }
-
   /** Raises {@code levels} to those of the events, for a funnel that needs nothing else. */
   void matchLevels(int unitCount, int[] levels) {
     matchEvents(new UnitResults(unitCount, levels, levels, levels, levels, new Object[0]));
