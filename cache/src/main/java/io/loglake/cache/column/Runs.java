@@ -55,6 +55,14 @@ public final class Runs {
     return rank;
   }
 
+  public int getMinRank(int run) {
+    return NativeMemory.getUnsignedByte(minRanks, run);
+  }
+
+  public int getMaxRank(int run) {
+    return NativeMemory.getUnsignedByte(maxRanks, run);
+  }
+
   /** Returns which of the 64 runs from {@code 64 * word} start at a rank below {@code limit}. */
   public long matchMinRanksBelow(int word, int limit) {
     return CodeMatcher.matchBytesBelow(minRanks + (long) word * Long.SIZE, limit);

@@ -13,6 +13,9 @@ final class PostingFunnel implements ShardFunnel {
   /** Above the steps of a code, the flag of one that the WHERE clause selects. */
   static final long SELECTED = 1L << Integer.SIZE;
 
+  /** The flag of a row whose code has not been read yet. */
+  static final long UNKNOWN = Long.MIN_VALUE;
+
   final KeyOrdinals ordinals;
 
   /** Oldest segment first. */
@@ -33,7 +36,7 @@ final class PostingFunnel implements ShardFunnel {
     /** The runs that pass the other conditions, or null for all. */
     final long @Nullable [] selectedRuns;
 
-    /** As {@link #flagsByCode}; the other class is selected until its codes have been read. */
+    /** As {@link #flagsByCode}, by class. */
     final long[] flagsByClass = new long[PostingIndex.CLASS_MASK + 1];
 
     Segment(
@@ -51,7 +54,7 @@ final class PostingFunnel implements ShardFunnel {
       for (int stepClass = 0; stepClass < PostingIndex.OTHER_CLASS; stepClass++) {
         flagsByClass[stepClass] = flagsByCode[index.getStepCode(stepClass)];
       }
-      flagsByClass[PostingIndex.OTHER_CLASS] = SELECTED;
+      flagsByClass[PostingIndex.OTHER_CLASS] = SELECTED | UNKNOWN;
     }
 
     int findFirstRow(int part) {

@@ -23,10 +23,11 @@ final class PostingScan {
 
   private final long[] batchFlags = new long[RunUnits.MAX_COUNT];
 
-  /** The positions in the batch of the postings of {@link PostingIndex#OTHER_CLASS}. */
-  private final int[] otherPositions = new int[RunUnits.MAX_COUNT];
+  /** The positions in the batch whose time or code must be read. */
+  private final int[] positions = new int[RunUnits.MAX_COUNT];
 
-  private int otherCount;
+  /** For each, the distance from its row to its entry of the column, and then its code. */
+  private final int[] codes = new int[RunUnits.MAX_COUNT];
 
   /** The rows with a step, each as {@link #STEP_ROW_INTS} ints: its unit, steps, run and row. */
   private int[] stepRows = new int[0];
@@ -88,10 +89,10 @@ final class PostingScan {
       for (int position = 0; position < count; position++) {
         batch.runs[position] = segment.boundaries.findRun(batchRows[position]);
       }
-      readOtherFlags(segment.rows, funnel.flagsByCode);
       if (times.minMillis() < query.minTime || times.maxMillis() > query.maxTime) {
-        deselectByTime(segment.rows, count);
+        count = restrictTimes(segment.rows, count);
       }
+      readUnknownFlags(segment.rows, count, funnel.flagsByCode);
       count = retainSelectedRows(segment.selectedRuns, count);
       if (count > 0) {
         if (query.isGrouped()) {
@@ -113,7 +114,6 @@ final class PostingScan {
     int next = cursor.next;
     int row = cursor.row;
     int count = 0;
-    int others = 0;
     for (; next < cursor.end && count < RunUnits.MAX_COUNT; next++) {
       int posting = index.getPosting(next);
       int stepClass = posting & PostingIndex.CLASS_MASK;
@@ -127,48 +127,78 @@ final class PostingScan {
       long flags = flagsByClass[stepClass];
       batchRows[count] = row;
       batchFlags[count] = flags;
-      otherPositions[others] = count;
-      others += 1 - StepMasks.testNonZero(stepClass ^ PostingIndex.OTHER_CLASS);
-      count += (int) (flags >>> Integer.SIZE);
+      count += (int) (flags >>> Integer.SIZE) & 1;
     }
     cursor.next = next;
     cursor.row = row;
-    otherCount = others;
     return count;
   }
 
-  private void readOtherFlags(CodedRows rows, long[] flagsByCode) {
-    FixedColumn column = rows.column();
-    boolean isFlat = column.getEntryCount() == rows.runs().getRowCount();
-    for (int other = 0; other < otherCount; other++) {
-      int position = otherPositions[other];
-      int run = batch.runs[position];
-      int row = batchRows[position];
-      long code =
-          isFlat
-              ? column.getEntry(row)
-              : column.isConstant(run)
-                  ? column.getRunValue(run)
-                  : column.getEntry(column.getFirstEntry(run) + row - rows.runs().getStart(run));
-      batchFlags[position] = flagsByCode[(int) code];
-    }
-  }
-
-  /** Reads the times of only those rows whose run a bound of the time range cuts. */
-  private void deselectByTime(CodedRows rows, int count) {
+  /**
+   * Removes the rows whose run lies outside the time range, and returns the count of the others. Of
+   * those, it reads and deselects by their times the ones whose run may be cut.
+   */
+  private int restrictTimes(CodedRows rows, int count) {
     Runs runs = rows.runs();
     long minTime = context.getQuery().minTime;
     long maxTime = context.getQuery().maxTime;
+    int lowRank = minTime <= runs.getTimes().minMillis() ? -1 : runs.findRank(minTime);
+    int highRank =
+        maxTime >= runs.getTimes().maxMillis() ? Short.MAX_VALUE : runs.findRank(maxTime);
+    int keptCount = 0;
+    int cutCount = 0;
     for (int position = 0; position < count; position++) {
-      long runMin = runs.getMinTime(batch.runs[position]);
-      long runMax = runMin + runs.getSpan(batch.runs[position]);
-      // -1 if the run is partly outside the range, and not before or after it; otherwise 0.
-      int isCut =
-          (int)
-              (((runMin - minTime | maxTime - runMax) & ~(runMax - minTime | maxTime - runMin))
-                  >> 63);
-      long time = runMin + (rows.times().getOffset(batchRows[position] & isCut) & isCut);
+      int run = batch.runs[position];
+      int minRank = runs.getMinRank(run);
+      int maxRank = runs.getMaxRank(run);
+      batch.runs[keptCount] = run;
+      batchRows[keptCount] = batchRows[position];
+      batchFlags[keptCount] = batchFlags[position];
+      positions[cutCount] = keptCount;
+      int isKept = ~(maxRank - lowRank | highRank - minRank) >>> 31;
+      cutCount += isKept & (minRank - lowRank - 1 | highRank - maxRank - 1) >>> 31;
+      keptCount += isKept;
+    }
+    // A loop of loads alone overlaps their cache misses.
+    int sum = 0;
+    for (int cut = 0; cut < cutCount; cut++) {
+      sum +=
+          rows.times().getOffset(batchRows[positions[cut]])
+              + runs.getSpan(batch.runs[positions[cut]]);
+    }
+    Prefetcher.keepLoads(sum);
+    for (int cut = 0; cut < cutCount; cut++) {
+      int position = positions[cut];
+      long time =
+          runs.getMinTime(batch.runs[position]) + rows.times().getOffset(batchRows[position]);
       batchFlags[position] &= ~((time - minTime | maxTime - time) >> 63);
+    }
+    return keptCount;
+  }
+
+  private void readUnknownFlags(CodedRows rows, int count, long[] flagsByCode) {
+    int unknownCount = 0;
+    for (int position = 0; position < count; position++) {
+      positions[unknownCount] = position;
+      unknownCount += (int) (batchFlags[position] >>> 63);
+    }
+    // Each loop is short, so that its cache misses overlap.
+    FixedColumn column = rows.column();
+    for (int unknown = 0; unknown < unknownCount; unknown++) {
+      int run = batch.runs[positions[unknown]];
+      codes[unknown] = column.getFirstEntry(run) - rows.runs().getStart(run);
+    }
+    for (int unknown = 0; unknown < unknownCount; unknown++) {
+      int position = positions[unknown];
+      int run = batch.runs[position];
+      codes[unknown] =
+          (int)
+              (column.isConstant(run)
+                  ? column.getRunValue(run)
+                  : column.getEntry(codes[unknown] + batchRows[position]));
+    }
+    for (int unknown = 0; unknown < unknownCount; unknown++) {
+      batchFlags[positions[unknown]] = flagsByCode[codes[unknown]];
     }
   }
 
