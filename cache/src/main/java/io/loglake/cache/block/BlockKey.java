@@ -1,6 +1,7 @@
 package io.loglake.cache.block;
 
 import io.loglake.core.cost.BlockKind;
+import io.loglake.core.cost.CostModel;
 import io.loglake.core.cost.IndexEstimate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,16 @@ public sealed interface BlockKey {
   /** Returns whether this is an index that scans can do without. */
   default boolean isOptional() {
     return this instanceof Index index && index.getEstimate() != null;
+  }
+
+  /**
+   * Returns whether this is an optional index that saves less than a column's disk read, and so
+   * takes only the memory that other blocks leave.
+   */
+  default boolean isBudgeted() {
+    return this instanceof Index index
+        && index.getEstimate() instanceof IndexEstimate estimate
+        && estimate.savedNanos() < CostModel.BLOCK_READ_NANOS_PER_BYTE * estimate.sizeBytes();
   }
 
   default BlockKind getKind() {

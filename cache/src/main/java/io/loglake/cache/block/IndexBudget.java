@@ -1,8 +1,6 @@
 package io.loglake.cache.block;
 
 import io.loglake.cache.block.BlockGroup.Retention;
-import io.loglake.core.cost.CostModel;
-import io.loglake.core.cost.IndexEstimate;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collection;
 import java.util.Comparator;
@@ -62,13 +60,13 @@ final class IndexBudget {
 
   /** Accounts for a block that enters the memory tier, or leaves it if {@code sizeBytes} < 0. */
   void addBlock(BlockKey key, long sizeBytes) {
-    usedBytes.addAndGet(isBudgeted(key) ? sizeBytes : 0);
+    usedBytes.addAndGet(key.isBudgeted() ? sizeBytes : 0);
   }
 
   /** Returns whether a new index would stay, whose recent scans could have saved that time. */
   boolean admitsIndex(BlockKey key, long sizeBytes, double savedNanos) {
     long totalBytes = usedBytes.get() + sizeBytes;
-    return !isBudgeted(key)
+    return !key.isBudgeted()
         || totalBytes <= stableCapacityBytes
         || (totalBytes <= stableCapacityBytes + excessBytes
             && computeValue(savedNanos, sizeBytes) > HYSTERESIS * marginalValue);
@@ -92,7 +90,7 @@ final class IndexBudget {
     }
     List<ValuedEntry> indexes =
         entries.stream()
-            .filter(entry -> isBudgeted(entry.key) && entry.block != null)
+            .filter(entry -> entry.key.isBudgeted() && entry.block != null)
             .map(entry -> new ValuedEntry(entry, computeValue(entry)))
             .sorted(Comparator.comparingDouble(ValuedEntry::value).reversed())
             .toList();
@@ -106,16 +104,9 @@ final class IndexBudget {
 
   private static boolean isRequired(CacheEntry entry) {
     return entry.score >= MIN_REQUIRED_SCORE
-        && !isBudgeted(entry.key)
+        && !entry.key.isBudgeted()
         && !entry.key.isWide()
         && entry.group.retention.get() != Retention.UNUSED;
-  }
-
-  /** Returns whether {@code key} is an optional index that saves less than a column's disk read. */
-  private static boolean isBudgeted(BlockKey key) {
-    return key instanceof BlockKey.Index index
-        && index.getEstimate() instanceof IndexEstimate estimate
-        && estimate.savedNanos() < CostModel.BLOCK_READ_NANOS_PER_BYTE * estimate.sizeBytes();
   }
 
   private static double computeValue(CacheEntry entry) {

@@ -175,10 +175,7 @@ public final class ShardCache {
       return size.bytes;
     }
     boolean isWarm = !warmColumns.isEmpty();
-    long requiredBytes = measureSizeBytes(key -> !key.isOptional());
-    // Further indexes only take the memory that other shards leave.
-    long sizeBytes =
-        requiredBytes + Math.min(requiredBytes / 2, measureSizeBytes(BlockKey::isOptional));
+    long sizeBytes = measureSizeBytes(key -> !key.isBudgeted());
     warmSize = isWarm ? new Size(sizeBytes, nowMillis) : null;
     return sizeBytes;
   }

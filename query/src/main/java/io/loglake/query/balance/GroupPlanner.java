@@ -33,7 +33,6 @@ final class GroupPlanner {
 
   private static final double MAX_FAILOVER_LOAD_RATIO = 1.04;
   private static final double IDLE_LOAD_RATIO = 0.6;
-  private static final double MIN_OUTAGE_NODE_SHARE = 0.2;
 
   /** A round has one path of moves for this many nodes, which bounds the cache misses. */
   private static final int NODES_PER_PATH = 8;
@@ -43,16 +42,12 @@ final class GroupPlanner {
   private final WorkerStates states;
   private final List<String> nodeIds;
   private final Map<String, String> zoneByNodeId;
-  private final boolean hasOutage;
 
   GroupPlanner(TableSize size, BucketRing.Group group, WorkerStates states) {
     this.size = size;
     this.group = group;
     this.states = states;
     nodeIds = group.listNodeIds();
-    hasOutage =
-        nodeIds.stream().filter(nodeId -> states.getState(nodeId) == State.ABSENT).count()
-            > MIN_OUTAGE_NODE_SHARE * nodeIds.size();
     zoneByNodeId = group.members().stream().collect(Collectors.toMap(Member::nodeId, Member::zone));
   }
 
@@ -213,16 +208,15 @@ final class GroupPlanner {
 
   /**
    * Selects a further candidate from the whole group by rendezvous hashing, through which load can
-   * leave several weak neighbors in one step. There is none in an outage, because the memory is
-   * then needed for the shards of the absent nodes.
+   * leave several weak neighbors in one step. It also connects the pairs of neighbors into which a
+   * zone's outage cuts the ring.
    */
   private Optional<String> selectDistantNode(Shard shard, List<String> nearNodeIds) {
-    if (hasOutage) {
-      return Optional.empty();
-    }
     return nodeIds.stream()
         .filter(nodeId -> states.isRetained(nodeId) && !nearNodeIds.contains(nodeId))
-        .max(Comparator.comparingLong(nodeId -> LayoutReader.hashPair(shard, nodeId)));
+        .max(
+            Comparator.comparing(states::isUp)
+                .thenComparingLong(nodeId -> LayoutReader.hashPair(shard, nodeId)));
   }
 
   private Map<String, Double> getCoreCounts(Predicate<String> isIncluded) {

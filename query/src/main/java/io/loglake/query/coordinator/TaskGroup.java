@@ -1,6 +1,7 @@
 package io.loglake.query.coordinator;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
@@ -12,7 +13,6 @@ import io.loglake.query.worker.QueryAccount;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +37,9 @@ final class TaskGroup<U> {
 
   /** A task is late once it has taken this share longer than the tasks that it is compared with. */
   private static final double HEDGE_DELAY_SHARE = 0.2;
+
+  /** A task is divided only if this share of its units can leave. */
+  private static final double MIN_MOVED_SHARE = 0.25;
 
   /** Tasks are checked whenever the stage has become older by one part in this many. */
   private static final int CHECK_INTERVAL_DIVISOR = 16;
@@ -63,6 +66,11 @@ final class TaskGroup<U> {
     /** Returns the node that should also run a unit that is late on {@code lateNode}, if any. */
     @Nullable NodeInfo selectHedgeNode(U unit, NodeInfo lateNode, Set<String> excludedNodeIds);
 
+    /** Returns whether a late task on {@code node} has yet to start, so that it can be divided. */
+    default boolean isQueued(NodeInfo node) {
+      return false;
+    }
+
     /** Returns whether tasks wait in no queue, so that a single one is late after a fixed time. */
     default boolean isLookup() {
       return false;
@@ -75,6 +83,23 @@ final class TaskGroup<U> {
 
     /** Starts a task. Canceling the future cancels it. */
     CompletableFuture<TaskResult> runTask(NodeInfo node, List<U> units, int taskCount);
+  }
+
+  /**
+   * The earlier attempts of some units.
+   *
+   * @param excludedNodeIds the nodes that have failed, or that still run them
+   * @param previousNodeIds all nodes that have had them. No hedge goes to one of these.
+   */
+  private record History(Set<String> excludedNodeIds, Set<String> previousNodeIds) {
+    static final History EMPTY = new History(Set.of(), Set.of());
+
+    History addAttempt(NodeInfo node, boolean isExcluded) {
+      Set<String> nodeIds = Set.of(node.nodeId());
+      return new History(
+          isExcluded ? Sets.union(excludedNodeIds, nodeIds).immutableCopy() : excludedNodeIds,
+          Sets.union(previousNodeIds, nodeIds).immutableCopy());
+    }
   }
 
   private final Transport<U> transport;
@@ -96,7 +121,8 @@ final class TaskGroup<U> {
    * abortion} completes with the error to throw.
    */
   List<TaskResult> runUnits(List<U> units, CompletableFuture<LogLakeException> abortion) {
-    List<Assignment> assignments = assignUnits(units, Set.of(), transport.createFirstSelector());
+    List<Assignment> assignments =
+        assignUnits(units, History.EMPTY, transport.createFirstSelector());
     hedgeBudget.recordTasks(assignments.size());
     CompletableFuture<List<TaskResult>> results = collectResults(assignments);
     account.addCancelAction(() -> results.cancel(false));
@@ -165,7 +191,8 @@ final class TaskGroup<U> {
   }
 
   private List<Assignment> assignUnits(
-      List<U> units, Set<String> excludedNodeIds, Function<U, @Nullable NodeInfo> selectNode) {
+      List<U> units, History history, Function<U, @Nullable NodeInfo> selectNode) {
+    Set<String> excludedNodeIds = history.excludedNodeIds;
     Map<NodeInfo, List<U>> unitsByNode = new IdentityHashMap<>();
     for (U unit : units) {
       NodeInfo node = excludedNodeIds.size() < MAX_ATTEMPT_COUNT ? selectNode.apply(unit) : null;
@@ -182,8 +209,7 @@ final class TaskGroup<U> {
             Lists.partition(nodeUnits, transport.canShareTask() ? nodeUnits.size() : 1)
                 .forEach(
                     taskUnits ->
-                        assignments.add(
-                            new Assignment(node, taskUnits, excludedNodeIds, taskCount))));
+                        assignments.add(new Assignment(node, taskUnits, history, taskCount))));
     return assignments;
   }
 
@@ -216,23 +242,24 @@ final class TaskGroup<U> {
     return all;
   }
 
-  /** Some units on one node, and at most one backup attempt for them on other nodes. */
+  /** Some units on one node, and at most one backup: further tasks for all of them. */
   private final class Assignment {
     private final CompletableFuture<List<TaskResult>> result = new CompletableFuture<>();
     private final AtomicBoolean hasBackup = new AtomicBoolean();
     private final CompletableFuture<LogLakeException> backupFailure = new CompletableFuture<>();
     private final NodeInfo node;
     private final List<U> units;
-    private final Set<String> excludedNodeIds;
+    private final History history;
+    private final CompletableFuture<TaskResult> primary;
+    private volatile boolean isDivided;
     private volatile long durationNanos = Long.MAX_VALUE;
     private volatile List<Assignment> backups = List.of();
 
-    Assignment(NodeInfo node, List<U> units, Set<String> previouslyExcludedNodeIds, int taskCount) {
+    Assignment(NodeInfo node, List<U> units, History history, int taskCount) {
       this.node = node;
       this.units = units;
-      excludedNodeIds = new HashSet<>(previouslyExcludedNodeIds);
-      excludedNodeIds.add(node.nodeId());
-      CompletableFuture<TaskResult> primary = transport.runTask(node, units, taskCount);
+      this.history = history;
+      primary = transport.runTask(node, units, taskCount);
       var _ =
           result.whenComplete(
               (_, _) -> {
@@ -244,13 +271,17 @@ final class TaskGroup<U> {
               (taskResult, failure) -> {
                 if (failure == null) {
                   result.complete(List.of(taskResult));
-                } else if (!result.isDone()) {
+                } else if (!result.isDone() && !(isDivided && primary.isCancelled())) {
                   handleFailure(LogLakeException.from(failure));
                 }
               });
     }
 
-    /** Starts the backup if every unit has a hedge node for which {@code isReady} holds. */
+    /**
+     * Sends units to those of their hedge nodes for which {@code isReady} holds. If all units have
+     * one, the first answer counts. Otherwise a queued task is canceled, and the other units return
+     * to their position in the node's queue as a smaller task, because they keep their deadline.
+     */
     void tryHedge(Predicate<NodeInfo> isReady) {
       if (result.isDone()) {
         return;
@@ -260,16 +291,28 @@ final class TaskGroup<U> {
         return;
       }
       router.getMonitor().pingSilentPeer(node);
+      History next = history.addAttempt(node, true);
+      boolean isDivisible = transport.isQueued(node);
       Map<U, NodeInfo> targetByUnit = new IdentityHashMap<>();
       for (U unit : units) {
-        NodeInfo target = transport.selectHedgeNode(unit, node, excludedNodeIds);
-        if (target == null || !isReady.test(target)) {
+        NodeInfo target = transport.selectHedgeNode(unit, node, next.previousNodeIds);
+        if (target != null && isReady.test(target)) {
+          targetByUnit.put(unit, target);
+        } else if (!isDivisible) {
           return;
         }
-        targetByUnit.put(unit, target);
       }
-      if (hedgeBudget.tryAcquire()) {
-        startBackup(targetByUnit::get);
+      if (targetByUnit.size() < MIN_MOVED_SHARE * units.size() || !hedgeBudget.tryAcquire()) {
+        return;
+      }
+      if (targetByUnit.size() == units.size()) {
+        startBackup(next, targetByUnit::get);
+        return;
+      }
+      isDivided = true;
+      if (primary.cancel(false)) {
+        var _ = backupFailure.thenAccept(result::completeExceptionally);
+        startBackup(history.addAttempt(node, false), unit -> targetByUnit.getOrDefault(unit, node));
       }
     }
 
@@ -290,18 +333,19 @@ final class TaskGroup<U> {
                 backupCause ->
                     result.completeExceptionally(
                         backupCause.getErrorCode() == ErrorCode.UNAVAILABLE ? cause : backupCause));
-        startBackup(unit -> transport.selectNode(unit, excludedNodeIds));
+        History next = history.addAttempt(node, true);
+        startBackup(next, unit -> transport.selectNode(unit, next.excludedNodeIds));
       } else {
         result.completeExceptionally(cause);
       }
     }
 
-    private void startBackup(Function<U, @Nullable NodeInfo> selectNode) {
-      if (hasBackup.getAndSet(true)) {
+    private void startBackup(History next, Function<U, @Nullable NodeInfo> selectNode) {
+      if (result.isDone() || hasBackup.getAndSet(true)) {
         return;
       }
       try {
-        backups = assignUnits(units, excludedNodeIds, selectNode);
+        backups = assignUnits(units, next, selectNode);
         CompletableFuture<List<TaskResult>> backup = collectResults(backups);
         account.addCount(QueryContext.Counter.TASK_RETRIES, 1);
         var _ = result.whenComplete((_, _) -> backup.cancel(false));

@@ -216,6 +216,13 @@ final class TaskSender {
           }
 
           @Override
+          public boolean isQueued(NodeInfo node) {
+            return !isLookup()
+                && template.request.costClass() == CostClass.ORDINARY
+                && services.router().hasLongQueue(node);
+          }
+
+          @Override
           public CompletableFuture<TaskResult> runTask(
               NodeInfo node, List<ShardLayout.Entry> units, int taskCount) {
             return calls.sendCoalescedTask(

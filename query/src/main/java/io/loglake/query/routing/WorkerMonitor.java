@@ -239,6 +239,13 @@ public final class WorkerMonitor {
     return isSlow(peer) || peer.isPersistentlyDegraded();
   }
 
+  /** Returns the speed of a node over that of the median node, at most 1. */
+  double computeRelativeSpeed(Peer peer) {
+    double nanosPerRow = peer.getLoad().nanosPerRow();
+    double speed = nanosPerRow > medianNanosPerRow ? medianNanosPerRow / nanosPerRow : 1;
+    return isFaulty(peer) ? Math.min(speed, 1.0 / OUTLIER_FACTOR) : speed;
+  }
+
   private boolean isSlow(Peer peer) {
     WorkerLoad load = peer.getLoad();
     return load.isStalled() || load.nanosPerRow() > OUTLIER_FACTOR * medianNanosPerRow;

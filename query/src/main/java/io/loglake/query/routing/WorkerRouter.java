@@ -40,6 +40,8 @@ public final class WorkerRouter {
   /** Exceeds the ratio of backlogs that diversion leaves, so a steady load has no hedges. */
   private static final double MIN_HEDGE_BACKLOG_RATIO = 1.6;
 
+  private static final long MIN_LONG_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final NodeInfo self;
   private final Membership membership;
   private final WorkerMonitor monitor;
@@ -137,18 +139,20 @@ public final class WorkerRouter {
   public ShardState.Others inspectOtherCandidates(long tableId, ShardLayout.Entry entry) {
     boolean hasHealthyNode = false;
     long minBacklogNanos = Long.MAX_VALUE;
+    double speed = 0;
     for (NodeInfo node : listCandidates(entry, Set.of(self.nodeId()))) {
       Peer peer = getPeer(node);
       monitor.refreshReport(node, tableId);
       if (isReady(node, tableId, entry)) {
         hasHealthyNode |= !monitor.isFaulty(peer);
+        speed += monitor.computeRelativeSpeed(peer);
         minBacklogNanos =
             Math.min(minBacklogNanos, peer.getLoad().hasQueue() ? peer.estimateBacklogNanos() : 0);
       }
     }
     return minBacklogNanos == Long.MAX_VALUE
         ? ShardState.Others.NONE
-        : new ShardState.Others(hasHealthyNode, minBacklogNanos);
+        : new ShardState.Others(hasHealthyNode, minBacklogNanos, speed);
   }
 
   /** Returns the candidate that should also get a scan that is late on {@code lateNode}, if any. */
@@ -179,6 +183,12 @@ public final class WorkerRouter {
                         .filter(node -> monitor.isHealthy(node.nodeId()))
                     : Optional.empty())
         .orElse(null);
+  }
+
+  /** Returns whether {@code node} has a queue so long that a late task has probably not started. */
+  public boolean hasLongQueue(NodeInfo node) {
+    Peer peer = getPeer(node);
+    return peer.getLoad().hasQueue() && peer.estimateBacklogNanos() > MIN_LONG_QUEUE_NANOS;
   }
 
   public long estimateBacklogNanos(NodeInfo node) {

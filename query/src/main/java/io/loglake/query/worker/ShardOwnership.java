@@ -133,11 +133,13 @@ public final class ShardOwnership {
         && !prefetched.stream().allMatch(state -> previous.contains(state.shard()))) {
       loadingPhase.recordNewShards();
     }
-    List<Shard> standbys = WarmStandbys.listCandidates(assignment.layout.entries(), nodeId);
+    List<ShardLayout.Entry> spareEntries =
+        allowsWarmStandbys ? assignment.layout.entries() : List.of();
     prefetched.addAll(
         shards.standbys.updateShards(
             candidates,
-            allowsWarmStandbys ? standbys : List.of(),
+            WarmStandbys.listCandidates(spareEntries, nodeId),
+            WarmStandbys.listThirdShards(spareEntries, nodeId),
             shards.readyShards::contains,
             node,
             slowdown));

@@ -17,9 +17,10 @@ public record ShardState(Shard shard, double scanCount, Others others) {
    *
    * @param hasHealthyNode whether one of them can replace this node
    * @param backlogNanos the shortest backlog among them, or 0 if there is none or one has no queue
+   * @param speed the sum of their speeds, where a node that is at least as fast as the median has 1
    */
-  public record Others(boolean hasHealthyNode, long backlogNanos) {
-    public static final Others NONE = new Others(false, 0);
+  public record Others(boolean hasHealthyNode, long backlogNanos, double speed) {
+    public static final Others NONE = new Others(false, 0, 0);
   }
 
   /** Returns whether scans of the shard keep coming to this node. */

@@ -9,25 +9,28 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Selects the shards of other owners, of one table, that a node keeps in memory like its own: those
- * whose scans wait longer where they run now, and in spare memory its standby shards. One thread
- * updates it once a second. See journal/design/late-binding.md.
+ * whose scans wait longer where they run now, and in spare memory its standby shards and those that
+ * lack two copies on fast nodes. One thread updates it once a second. See
+ * journal/design/late-binding.md and moving-tail.md.
  */
 public final class WarmStandbys {
   /**
    * A standby shard is added if all shards would then fill at most this share of the cache's
    * memory. The rest is for later indexes and for the output of compaction.
    */
-  private static final double MAX_SHARE_TO_ADD = 0.75;
+  private static final double MAX_SHARE_TO_ADD = 0.84;
 
-  private static final double MAX_SHARE_TO_KEEP_UNUSED = 0.85;
-  private static final double MAX_SHARE_TO_ADD_NEEDED = 0.92;
+  private static final double MAX_SHARE_TO_KEEP_UNUSED = 0.89;
+  private static final double MAX_SHARE_TO_ADD_NEEDED = 0.93;
 
   /** Backlogs within this ratio and difference are those that routing leaves between two nodes. */
   private static final double BALANCED_BACKLOG_RATIO = 1.25;
@@ -48,6 +51,13 @@ public final class WarmStandbys {
 
   /** Every kept shard costs its part of each new file. */
   private static final int MAX_UNUSED_ROUND_COUNT = 60;
+
+  /** A shard gets a third copy while the {@link ShardState.Others#speed} of its two is lower. */
+  private static final double MIN_TWO_COPY_SPEED = 1.5;
+
+  private static final double SPEED_SAMPLE_WEIGHT = 0.1;
+
+  private static final double MAX_SLOW_SPEED = 0.6;
 
   private final Map<Shard, Demand> demandByShard = new LinkedHashMap<>();
 
@@ -75,6 +85,7 @@ public final class WarmStandbys {
     ShardState state;
     double excessNanos;
     double summedExcessNanos;
+    double othersSpeed = 2;
     int unusedRoundCount;
     boolean isKept;
 
@@ -89,6 +100,9 @@ public final class WarmStandbys {
               - BALANCED_BACKLOG_RATIO * node.backlogNanos
               - BALANCED_BACKLOG_NANOS;
       summedExcessNanos = excessNanos > 0 ? summedExcessNanos + excessNanos : 0;
+      // An idle table has no reports.
+      double speed = state.others().speed() > 0 ? state.others().speed() : 2;
+      othersSpeed += SPEED_SAMPLE_WEIGHT * (speed - othersSpeed);
       boolean isUsed =
           state.scanCount() > Math.max(1, MIN_USED_SCAN_SHARE * node.maxScanCount)
               || (state.isServed() && !state.others().hasHealthyNode());
@@ -115,10 +129,19 @@ public final class WarmStandbys {
     return List.copyOf(shardsByRank.values());
   }
 
+  /** Returns the shards whose third neighbor on the ring is {@code nodeId}. */
+  static List<Shard> listThirdShards(List<ShardLayout.Entry> entries, String nodeId) {
+    return entries.stream()
+        .filter(entry -> entry.candidates().indexOf(nodeId) == 2)
+        .map(ShardLayout.Entry::shard)
+        .toList();
+  }
+
   /**
    * Returns those of {@code candidates} to keep warm.
    *
    * @param standbys the candidates for spare memory, by preference
+   * @param thirdShards those of which this node is the third neighbor
    * @param isReady holds for a shard that the node offers already, as after it has lost its
    *     ownership
    * @param slowdown the rounds between two loads of {@code standbys}
@@ -126,22 +149,27 @@ public final class WarmStandbys {
   List<ShardState> updateShards(
       List<ShardState> candidates,
       List<Shard> standbys,
+      List<Shard> thirdShards,
       Predicate<Shard> isReady,
       NodeState node,
       int slowdown) {
     demandByShard
         .keySet()
         .retainAll(candidates.stream().map(ShardState::shard).collect(Collectors.toSet()));
-    Set<Shard> standbySet = Set.copyOf(standbys);
-    for (ShardState state : candidates) {
-      Demand demand = demandByShard.computeIfAbsent(state.shard(), _ -> new Demand(state));
-      demand.advanceRound(state, node);
+    candidates.forEach(
+        state ->
+            demandByShard
+                .computeIfAbsent(state.shard(), _ -> new Demand(state))
+                .advanceRound(state, node));
+    List<Demand> spares = listSpareCopies(standbys, thirdShards);
+    Set<Demand> spareSet = Set.copyOf(spares);
+    for (Demand demand : demandByShard.values()) {
+      ShardState state = demand.state;
       demand.isKept =
           (demand.isKept
                   || isReady.test(state.shard())
                   || (state.isServed() && !state.others().hasHealthyNode()))
-              && (demand.unusedRoundCount < MAX_UNUSED_ROUND_COUNT
-                  || standbySet.contains(state.shard()));
+              && (demand.unusedRoundCount < MAX_UNUSED_ROUND_COUNT || spareSet.contains(demand));
     }
     List<Demand> needed =
         demandByShard.values().stream()
@@ -161,12 +189,25 @@ public final class WarmStandbys {
     if (lacksMemory) {
       dropShard(node);
     } else if (needed.isEmpty()) {
-      addStandby(standbys, node, slowdown);
+      addSpareCopy(spares, node, slowdown);
     }
     return demandByShard.values().stream()
         .filter(demand -> demand.isKept)
         .map(demand -> demand.state)
         .toList();
+  }
+
+  /** Returns the shards for spare memory. Those that only a slow node has come first. */
+  private List<Demand> listSpareCopies(List<Shard> standbys, List<Shard> thirdShards) {
+    return Stream.concat(
+            streamDemands(standbys),
+            streamDemands(thirdShards).filter(demand -> demand.othersSpeed < MIN_TWO_COPY_SPEED))
+        .sorted(Comparator.comparing(demand -> demand.othersSpeed > MAX_SLOW_SPEED))
+        .toList();
+  }
+
+  private Stream<Demand> streamDemands(List<Shard> shards) {
+    return shards.stream().map(demandByShard::get).filter(Objects::nonNull);
   }
 
   /** Shards in use go too once they would evict each other, if another node can take them. */
@@ -183,19 +224,16 @@ public final class WarmStandbys {
         .ifPresent(demand -> demand.isKept = false);
   }
 
-  private void addStandby(List<Shard> standbys, NodeState node, int slowdown) {
+  private void addSpareCopy(List<Demand> spares, NodeState node, int slowdown) {
     if (node.isWarm
         && node.shardShare > 0
         && node.memoryShare + node.shardShare <= MAX_SHARE_TO_ADD
         && ++idleRoundCount >= slowdown) {
       idleRoundCount = 0;
-      for (Shard shard : standbys) {
-        Demand demand = demandByShard.get(shard);
-        if (demand != null && !demand.isKept) {
-          demand.isKept = true;
-          return;
-        }
-      }
+      spares.stream()
+          .filter(demand -> !demand.isKept)
+          .findFirst()
+          .ifPresent(demand -> demand.isKept = true);
     }
   }
 }

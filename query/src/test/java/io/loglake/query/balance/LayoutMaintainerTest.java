@@ -172,7 +172,7 @@ class LayoutMaintainerTest {
     String third = getEntry().candidates().get(2);
     List.of(owner, third).forEach(nodeId -> setState(nodeId, NodeInfo.State.DOWN));
     runRounds(Duration.ofMinutes(10));
-    assertThat(getEntry().candidates()).containsExactly(standby, owner, third);
+    assertThat(getEntry().candidates()).hasSize(4).startsWith(standby, owner, third);
 
     setState(third, NodeInfo.State.UP);
     runRounds(Duration.ofMinutes(1));

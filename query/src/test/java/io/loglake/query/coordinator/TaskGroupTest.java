@@ -22,10 +22,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TaskGroupTest {
   private static final List<NodeInfo> NODES =
@@ -36,6 +39,8 @@ class TaskGroupTest {
   private static final LogLakeException UNREACHABLE =
       new LogLakeException(ErrorCode.UNAVAILABLE, "unreachable");
 
+  private boolean isQueued;
+  private IntPredicate canMove = _ -> true;
   private final WorkerMonitor monitor =
       new WorkerMonitor((_, _, _, _) -> new CompletableFuture<>(), () -> 0);
 
@@ -96,7 +101,36 @@ class TaskGroupTest {
 
   @Test
   @Timeout(120)
-  void countsEachUnitOnceWhileNodesPauseFailAndAnswerDuringHedges() {
+  void dividesAQueuedTaskAndIgnoresItsLaterAnswer() {
+    isQueued = true;
+    canMove = unit -> unit == 3;
+    CompletableFuture<TaskResult> queuedTask = new CompletableFuture<>();
+    List<String> tasks = new ArrayList<>();
+
+    List<Integer> units =
+        runUnits(
+            (node, result) -> {
+              tasks.add(node + result.rows().stream().map(Batch::rowCount).toList());
+              if (tasks.getLast().equals("a[0, 3]")) {
+                return queuedTask;
+              }
+              if (tasks.size() > NODES.size()) {
+                queuedTask.complete(result);
+              }
+              return CompletableFuture.completedFuture(result);
+            });
+
+    assertThat(units).isEqualTo(UNITS);
+    assertThat(queuedTask).isCancelled();
+    assertThat(tasks).containsExactlyInAnyOrder("a[0, 3]", "b[1, 4]", "c[2, 5]", "a[0]", "c[3]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(120)
+  void countsEachUnitOnceWhileNodesPauseFailAndAnswerDuringHedges(boolean dividesTasks) {
+    isQueued = dividesTasks;
+    canMove = _ -> !dividesTasks || ThreadLocalRandom.current().nextBoolean();
     List<Integer> allUnits = IntStream.range(0, 12).boxed().toList();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       List<CompletableFuture<List<Integer>>> stages =
@@ -171,7 +205,12 @@ class TaskGroupTest {
           @Override
           public NodeInfo selectHedgeNode(
               Integer unit, NodeInfo lateNode, Set<String> excludedNodeIds) {
-            return selectNode(unit, excludedNodeIds);
+            return canMove.test(unit) ? selectNode(unit, excludedNodeIds) : null;
+          }
+
+          @Override
+          public boolean isQueued(NodeInfo node) {
+            return isQueued;
           }
 
           @Override

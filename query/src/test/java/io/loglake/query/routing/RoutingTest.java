@@ -172,7 +172,7 @@ class RoutingTest {
 
     recordReply("n1", 3, 1, true, 0);
     assertThat(router.inspectOtherCandidates(TABLE_ID, entry))
-        .isEqualTo(new ShardState.Others(true, 3 * SECOND_NANOS));
+        .isEqualTo(new ShardState.Others(true, 3 * SECOND_NANOS, 1));
   }
 
   @Test

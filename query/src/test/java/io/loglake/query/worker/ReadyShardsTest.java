@@ -13,7 +13,7 @@ class ReadyShardsTest {
   private static final List<Shard> SHARDS =
       IntStream.range(0, 3).mapToObj(index -> Shard.of(new BucketRange(index, index + 1))).toList();
   private static final Set<Shard> ALL = Set.copyOf(SHARDS);
-  private static final ShardState.Others SERVED_ELSEWHERE = new ShardState.Others(true, 1000);
+  private static final ShardState.Others SERVED_ELSEWHERE = new ShardState.Others(true, 1000, 1);
 
   private final ReadyShards ready = new ReadyShards();
 

@@ -27,6 +27,7 @@ class WarmStandbysTest {
   private final Map<Shard, Double> scanCounts = new HashMap<>();
   private final Map<Shard, ShardState.Others> others = new HashMap<>();
   private final Set<Shard> readyShards = new HashSet<>();
+  private List<Shard> thirdShards = List.of();
   private boolean isWarm = true;
   private long backlogNanos;
   private int slowdown = 1;
@@ -83,7 +84,7 @@ class WarmStandbysTest {
 
   @Test
   void loadsAShardWhoseScansKeepWaitingLongerElsewhere() {
-    others.put(DISTANT, new ShardState.Others(true, 2 * SECOND_NANOS));
+    others.put(DISTANT, new ShardState.Others(true, 2 * SECOND_NANOS, 1));
     backlogNanos = 17 * SECOND_NANOS / 10;
     assertThat(runRounds(100, 0.8)).isEmpty();
 
@@ -95,7 +96,7 @@ class WarmStandbysTest {
   @Test
   void loadsNothingForSeparateBursts() {
     for (int burst = 0; burst < 50; burst++) {
-      others.put(DISTANT, new ShardState.Others(true, 2 * SECOND_NANOS));
+      others.put(DISTANT, new ShardState.Others(true, 2 * SECOND_NANOS, 1));
       assertThat(runRounds(1, 0.8)).isEmpty();
       others.clear();
       runRounds(1, 0.8);
@@ -106,7 +107,7 @@ class WarmStandbysTest {
   void dropsAnUnusedShardBeforeItLoadsANeededOne() {
     assertThat(runRounds(2, 0.5)).containsExactly(FIRST, SECOND);
     scanCounts.put(FIRST, 50.0);
-    others.put(DISTANT, new ShardState.Others(true, 20 * SECOND_NANOS));
+    others.put(DISTANT, new ShardState.Others(true, 20 * SECOND_NANOS, 1));
 
     assertThat(runRounds(5, 0.84)).containsExactly(FIRST);
     assertThat(runRounds(1, 0.74)).containsExactly(FIRST, DISTANT);
@@ -114,10 +115,10 @@ class WarmStandbysTest {
 
   @Test
   void fillsItsMemoryOnlyToReplaceAnUnhealthyNode() {
-    others.put(DISTANT, new ShardState.Others(true, 20 * SECOND_NANOS));
+    others.put(DISTANT, new ShardState.Others(true, 20 * SECOND_NANOS, 1));
     assertThat(runRounds(5, 0.88)).isEmpty();
 
-    others.put(DISTANT, new ShardState.Others(false, 20 * SECOND_NANOS));
+    others.put(DISTANT, new ShardState.Others(false, 20 * SECOND_NANOS, 1));
     assertThat(runRounds(5, 0.95)).isEmpty();
     assertThat(runRounds(1, 0.88)).containsExactly(DISTANT);
   }
@@ -141,6 +142,38 @@ class WarmStandbysTest {
     assertThat(runRounds(1, 0.8)).isEmpty();
   }
 
+  @Test
+  void keepsAThirdCopyOnlyWhileOneOfTheOtherTwoIsOnASlowNode() {
+    thirdShards = List.of(DISTANT);
+    others.put(DISTANT, new ShardState.Others(true, 0, 1.7));
+    assertThat(runRounds(100, 0.5)).containsExactly(FIRST, SECOND);
+
+    others.put(DISTANT, new ShardState.Others(true, 0, 1.2));
+    assertThat(runRounds(2, 0.5)).containsExactly(FIRST, SECOND);
+    assertThat(runRounds(100, 0.5)).containsExactly(FIRST, SECOND, DISTANT);
+
+    others.put(DISTANT, new ShardState.Others(true, 0, 2));
+    assertThat(runRounds(20, 0.5)).containsExactly(FIRST, SECOND);
+  }
+
+  @Test
+  void loadsNoThirdCopyOfATableWithoutScans() {
+    thirdShards = List.of(DISTANT);
+    others.put(DISTANT, ShardState.Others.NONE);
+
+    assertThat(runRounds(100, 0.5)).containsExactly(FIRST, SECOND);
+  }
+
+  @Test
+  void loadsFirstTheShardThatOnlyASlowNodeHas() {
+    others.put(SECOND, new ShardState.Others(true, 0, 0.3));
+    isWarm = false;
+    runRounds(30, 0.5);
+    isWarm = true;
+
+    assertThat(runRounds(1, 0.5)).containsExactly(SECOND);
+  }
+
   private List<Shard> runRounds(int roundCount, double memoryShare) {
     List<ShardState> candidates =
         Stream.of(FIRST, SECOND, DISTANT)
@@ -149,7 +182,7 @@ class WarmStandbysTest {
                     new ShardState(
                         shard,
                         scanCounts.getOrDefault(shard, 0.0),
-                        others.getOrDefault(shard, new ShardState.Others(true, 0))))
+                        others.getOrDefault(shard, new ShardState.Others(true, 0, 1))))
             .toList();
     NodeState node =
         new NodeState(isWarm, memoryShare, memoryShare == 0 ? 0 : 0.1, backlogNanos, 100);
@@ -157,7 +190,12 @@ class WarmStandbysTest {
     for (int round = 0; round < roundCount; round++) {
       kept =
           standbys.updateShards(
-              candidates, List.of(FIRST, SECOND), readyShards::contains, node, slowdown);
+              candidates,
+              List.of(FIRST, SECOND),
+              thirdShards,
+              readyShards::contains,
+              node,
+              slowdown);
     }
     return kept.stream().map(ShardState::shard).toList();
   }
