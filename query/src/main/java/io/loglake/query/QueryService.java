@@ -1,7 +1,6 @@
 package io.loglake.query;
 
 import com.google.common.collect.Comparators;
-import io.loglake.cache.segment.BuildPacer;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.BackgroundThreads;
@@ -10,6 +9,7 @@ import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Setting;
+import io.loglake.core.cost.NodeLoad;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.engine.PlanExecutor;
@@ -275,14 +275,12 @@ public final class QueryService implements PlanExecutor, AutoCloseable {
     return coordinator.explainQuery(request);
   }
 
-  private BuildPacer.Load classifyLoad() {
+  private NodeLoad classifyLoad() {
     WorkerLoad load = worker.measureLoad();
     if (!load.hasQueue()) {
-      return BuildPacer.Load.IDLE;
+      return NodeLoad.IDLE;
     }
-    return router.getMonitor().isBehind(load.backlogNanos())
-        ? BuildPacer.Load.BEHIND
-        : BuildPacer.Load.BUSY;
+    return router.getMonitor().isBehind(load.backlogNanos()) ? NodeLoad.BEHIND : NodeLoad.BUSY;
   }
 
   private void pingPeers() {

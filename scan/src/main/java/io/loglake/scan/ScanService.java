@@ -2,10 +2,10 @@ package io.loglake.scan;
 
 import io.loglake.cache.CacheSettings;
 import io.loglake.cache.SegmentCache;
-import io.loglake.cache.segment.BuildPacer;
 import io.loglake.cache.shard.TableCache;
 import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Setting;
+import io.loglake.core.cost.NodeLoad;
 import io.loglake.core.storage.ObjectStore;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.Shard;
@@ -84,7 +84,7 @@ public class ScanService implements AutoCloseable {
   }
 
   /** Makes costly index builds yield to scans by the current {@code load} of this node. */
-  public void paceIndexBuilds(Supplier<BuildPacer.Load> load) {
+  public void paceIndexBuilds(Supplier<NodeLoad> load) {
     cache.getBuildPacer().setLoadSupplier(load);
   }
 

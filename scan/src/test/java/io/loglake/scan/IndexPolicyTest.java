@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.BlockKey;
-import io.loglake.cache.segment.BuildPacer;
 import io.loglake.cache.segment.DictionaryLease;
 import io.loglake.cache.segment.IndexCosts;
 import io.loglake.cache.segment.IndexType;
@@ -13,6 +12,7 @@ import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.cache.shard.TableCache;
 import io.loglake.core.cost.IndexEstimate;
+import io.loglake.core.cost.NodeLoad;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
@@ -162,7 +162,7 @@ class IndexPolicyTest {
   @Test
   void busyNodeBuildsOnlyForFrequentRequests() {
     createTable(SegmentLoader.SMALL_SEGMENT_ROWS + 1000);
-    table.service.paceIndexBuilds(() -> BuildPacer.Load.BUSY);
+    table.service.paceIndexBuilds(() -> NodeLoad.BUSY);
     TestType type = new TestType();
 
     for (int scan = 0; scan < 3 * BREAK_EVEN_SCAN_COUNT; scan++) {
@@ -183,7 +183,7 @@ class IndexPolicyTest {
           if (type.buildThreads.contains(Thread.currentThread())) {
             polls.countDown();
           }
-          return polls.getCount() > 0 ? BuildPacer.Load.BEHIND : BuildPacer.Load.IDLE;
+          return polls.getCount() > 0 ? NodeLoad.BEHIND : NodeLoad.IDLE;
         });
 
     assertThat(requestIndex(type, BREAK_EVEN_SCAN_COUNT + 1)).isTrue();

@@ -1,5 +1,6 @@
 package io.loglake.cache.segment;
 
+import io.loglake.core.cost.NodeLoad;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +25,7 @@ public final class BuildPacer {
   private static final CompilationMXBean COMPILER = ManagementFactory.getCompilationMXBean();
 
   private final int coreCount;
-  private volatile Supplier<Load> load = () -> Load.IDLE;
+  private volatile Supplier<NodeLoad> load = () -> NodeLoad.IDLE;
   private volatile boolean isWarmingUp;
   private boolean isStopped;
   private long compilerMillis;
@@ -35,21 +36,12 @@ public final class BuildPacer {
 
   private long debtTimeNanos = System.nanoTime();
 
-  /** How the scans of this node are doing. */
-  public enum Load {
-    /** No scan waits for a core. */
-    IDLE,
-    BUSY,
-    /** The backlog exceeds that of most other nodes. */
-    BEHIND
-  }
-
   public BuildPacer(int coreCount) {
     this.coreCount = coreCount;
   }
 
   /** {@code supplier} is called every few milliseconds during a build. */
-  public void setLoadSupplier(Supplier<Load> supplier) {
+  public void setLoadSupplier(Supplier<NodeLoad> supplier) {
     load = supplier;
   }
 
@@ -71,7 +63,7 @@ public final class BuildPacer {
   }
 
   boolean isIdle() {
-    return load.get() == Load.IDLE;
+    return load.get() == NodeLoad.IDLE;
   }
 
   /**
@@ -99,7 +91,7 @@ public final class BuildPacer {
     };
   }
 
-  private synchronized long updateDebt(long usedNanos, Load current) {
+  private synchronized long updateDebt(long usedNanos, NodeLoad current) {
     double coreShare =
         switch (current) {
           case IDLE -> isWarmingUp ? NORMAL_SHARE : 1;
