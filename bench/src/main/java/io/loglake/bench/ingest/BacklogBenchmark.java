@@ -1,13 +1,12 @@
 package io.loglake.bench.ingest;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.bench.peers.IngestPeers;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSnapshot;
-import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -17,11 +16,6 @@ import java.util.stream.Stream;
 final class BacklogBenchmark {
   private static final String INGEST_RATE = ": records a core-second, to commit";
   private static final String TOTAL_RATE = ": records a core-second, with compaction";
-
-  /** Longer than the compaction delays of this benchmark. */
-  private static final Duration IDLE_TIME = Duration.ofSeconds(7);
-
-  private static final double MAX_IDLE_CPU_SECONDS = 1;
 
   private final IngestCluster cluster;
   private final Figures figures;
@@ -62,7 +56,7 @@ final class BacklogBenchmark {
     for (int round = 0; round <= roundCount; round++) {
       IngestCluster.Sample start = cluster.takeSample();
       long tableId = loadTable("compacted");
-      IngestCluster.waitUntil("the end of compaction", () -> isCompactionFinished(tableId));
+      cluster.waitForCompaction(tableId);
       IngestCluster.Sample sample = cluster.takeSample().subtract(start);
       if (round > 0) {
         figures.addValue(
@@ -97,24 +91,8 @@ final class BacklogBenchmark {
         figures.getMedian("LogLake" + TOTAL_RATE) / figures.getMedian(name + TOTAL_RATE));
   }
 
-  /**
-   * The end shows as idle writers and no level-0 file. The later rewrite of a single level-1 file,
-   * which adds its secondary indexes, is not measured.
-   */
-  private boolean isCompactionFinished(long tableId) {
-    if (cluster.listFiles(tableId).stream().anyMatch(file -> file.level() == 0)) {
-      return false;
-    }
-    IngestCluster.Sample start = cluster.takeSample();
-    Uninterruptibles.sleepUninterruptibly(IDLE_TIME);
-    IngestCluster.Sample sample = cluster.takeSample().subtract(start);
-    return sample.sumValues("writer", "loglake_compaction_rows_written") == 0
-        && sample.sumValues("writer", IngestCluster.Sample.CPU_SECONDS)
-            < MAX_IDLE_CPU_SECONDS * cluster.getWriterIds().size();
-  }
-
   private long loadTable(String name) {
-    long tableId = cluster.createTable(name);
+    long tableId = cluster.createTable(name, Map.of());
     IngestCluster.waitUntil(
         "the backlog", () -> cluster.readTable(tableId, TableSnapshot::getRowCount) >= recordCount);
     requireRowCount("LogLake", cluster.readTable(tableId, TableSnapshot::getRowCount));

@@ -6,6 +6,7 @@ import io.loglake.core.LogLakeException;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.TableSnapshot;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Starts a table behind a backlog while traffic continues and compaction runs, and times it. */
@@ -35,7 +36,7 @@ final class DrainBenchmark {
             Thread::startVirtualThread);
     IngestCluster.Sample start = cluster.takeSample();
     long startNanos = System.nanoTime();
-    long tableId = cluster.createTable("events");
+    long tableId = cluster.createTable("events", Map.of());
     try {
       IngestCluster.waitUntil(
           "the backlog",

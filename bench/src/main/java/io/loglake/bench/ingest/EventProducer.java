@@ -13,11 +13,16 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjLongConsumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -28,9 +33,16 @@ final class EventProducer {
   private static final int RECORDS_PER_SECOND_PER_THREAD = 70_000;
   private static final int MIN_THREAD_COUNT = 2;
 
+  /**
+   * With 1% copies, a thread holds a copy back for about 7 s on average, and a few for a minute.
+   */
+  private static final int MAX_UNSENT_COPY_COUNT = 5000;
+
   private final IngestCluster cluster;
   private final Dataset dataset;
   private final double hotShare;
+  private final double copyShare;
+  private final LongAdder copyCount = new LongAdder();
   private final String compression;
   private final LongAdder recordCount = new LongAdder();
   private final LongAdder jsonBytes = new LongAdder();
@@ -41,8 +53,18 @@ final class EventProducer {
   /** The length of the traffic of earlier calls. */
   private long producedMillis;
 
-  /** {@code hotShare} of the sessions go to partition 0 whatever their key. */
-  EventProducer(IngestCluster cluster, Dataset dataset, double hotShare, String compression) {
+  /**
+   * {@code hotShare} of the sessions go to partition 0 whatever their key. A positive {@code
+   * copyShare} of the events is sent again later, to any partition; sessions without a user are
+   * then left out, because a primary key has no NULL.
+   */
+  EventProducer(
+      IngestCluster cluster,
+      Dataset dataset,
+      double hotShare,
+      double copyShare,
+      String compression) {
+    this.copyShare = copyShare;
     this.cluster = cluster;
     this.dataset = dataset;
     this.hotShare = hotShare;
@@ -51,6 +73,10 @@ final class EventProducer {
 
   long getRecordCount() {
     return recordCount.sum();
+  }
+
+  long getCopyCount() {
+    return copyCount.sum();
   }
 
   /** Makes {@link #produceEvents} return early. */
@@ -99,7 +125,9 @@ final class EventProducer {
                                 dataset.generator(),
                                 firstEventMillis,
                                 session ->
-                                    Math.floorMod(session.getSessionIndex(), threadCount) == index);
+                                    Math.floorMod(session.getSessionIndex(), threadCount) == index
+                                        && (copyShare == 0 || session.getUserId() != Session.NULL));
+                        List<byte[]> unsentCopies = new ArrayList<>();
                         try (OutputStream copy =
                                 copyDirectory == null
                                     ? OutputStream.nullOutputStream()
@@ -126,7 +154,8 @@ final class EventProducer {
                                         event,
                                         encoder.encodeEvent(event),
                                         copy,
-                                        listener));
+                                        listener,
+                                        unsentCopies));
                           }
                           producer.flush();
                           producer
@@ -154,26 +183,54 @@ final class EventProducer {
       Session event,
       byte[] value,
       OutputStream copy,
-      ObjLongConsumer<Integer> listener) {
+      ObjLongConsumer<Integer> listener,
+      List<byte[]> unsentCopies) {
     int partition =
         Math.floorMod(event.getSessionId(), 997) < hotShare * 997 ? 0 : dataset.getPartition(event);
-    var _ =
-        producer.send(
-            new ProducerRecord<>(IngestCluster.TOPIC, partition, dataset.getKey(event), value),
-            (metadata, exception) -> {
-              if (exception == null) {
-                recordCount.increment();
-                listener.accept(partition, metadata.offset());
-              } else {
-                failure.compareAndSet(null, exception);
-              }
-            });
-    jsonBytes.add(value.length);
+    sendRecord(
+        producer,
+        new ProducerRecord<>(IngestCluster.TOPIC, partition, dataset.getKey(event), value),
+        listener);
+    RandomGenerator random = ThreadLocalRandom.current();
+    if (random.nextDouble() < copyShare) {
+      unsentCopies.add(value);
+      if (unsentCopies.size() > MAX_UNSENT_COPY_COUNT) {
+        Collections.swap(
+            unsentCopies, random.nextInt(unsentCopies.size()), unsentCopies.size() - 1);
+        sendRecord(
+            producer,
+            new ProducerRecord<>(
+                IngestCluster.TOPIC,
+                random.nextInt(dataset.partitionCount()),
+                null,
+                unsentCopies.removeLast()),
+            listener);
+        copyCount.increment();
+      }
+    }
     try {
       copy.write(value);
       copy.write('\n');
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  private void sendRecord(
+      KafkaProducer<byte[], byte[]> producer,
+      ProducerRecord<byte[], byte[]> record,
+      ObjLongConsumer<Integer> listener) {
+    var _ =
+        producer.send(
+            record,
+            (metadata, exception) -> {
+              if (exception == null) {
+                recordCount.increment();
+                listener.accept(metadata.partition(), metadata.offset());
+              } else {
+                failure.compareAndSet(null, exception);
+              }
+            });
+    jsonBytes.add(record.value().length);
   }
 }

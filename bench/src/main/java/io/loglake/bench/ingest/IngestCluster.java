@@ -3,6 +3,7 @@ package io.loglake.bench.ingest;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.bench.common.NodeCounters;
 import io.loglake.bench.common.ProfileTables;
+import io.loglake.bench.common.SqlClient;
 import io.loglake.catalog.Catalog;
 import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.core.ErrorCode;
@@ -41,6 +42,11 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 final class IngestCluster implements AutoCloseable {
   static final String TOPIC = "ingest_benchmark";
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  /** Longer than the compaction delays of the benchmarks that wait for it. */
+  private static final Duration IDLE_TIME = Duration.ofSeconds(7);
+
+  private static final double MAX_IDLE_CPU_SECONDS = 1;
 
   private final LocalCluster cluster;
   private final ClusterConnection connection;
@@ -130,10 +136,51 @@ final class IngestCluster implements AutoCloseable {
   }
 
   /** Creates the reference table, which starts reading the topic from its beginning. */
-  long createTable(String name) {
-    return ProfileTables.createTable(
-            TableProfile.REFERENCE, getCatalog(), name, Map.of("kafka_topic", TOPIC))
-        .tableId();
+  long createTable(String name, Map<String, String> extraOptions) {
+    Map<String, String> options = new HashMap<>(extraOptions);
+    options.put("kafka_topic", TOPIC);
+    return ProfileTables.createTable(TableProfile.REFERENCE, getCatalog(), name, options).tableId();
+  }
+
+  ClusterConnection getConnection() {
+    return connection;
+  }
+
+  SqlClient connectSql() {
+    return new SqlClient(cluster.getStatus().getLiveSqlUrl());
+  }
+
+  /** Returns the number of records that queries see the effect of. */
+  long countVisibleRecords(long tableId) {
+    return readTable(
+        tableId,
+        table ->
+            table.getSourcePositions().keySet().stream().mapToLong(table::getVisibleOffset).sum());
+  }
+
+  void waitForRecords(long tableId, long recordCount) {
+    waitUntil("the records", () -> countVisibleRecords(tableId) >= recordCount);
+  }
+
+  /** The writers must compact without delay. */
+  void waitForCompaction(long tableId) {
+    waitUntil("the end of compaction", () -> isCompactionFinished(tableId));
+  }
+
+  /**
+   * The end shows as idle writers and no level-0 file. The later rewrite of a single level-1 file,
+   * which adds its secondary indexes, is not measured.
+   */
+  private boolean isCompactionFinished(long tableId) {
+    if (listFiles(tableId).stream().anyMatch(file -> file.level() == 0)) {
+      return false;
+    }
+    Sample start = takeSample();
+    Uninterruptibles.sleepUninterruptibly(IDLE_TIME);
+    Sample sample = takeSample().subtract(start);
+    return sample.sumValues("writer", "loglake_compaction_rows_written") == 0
+        && sample.sumValues("writer", Sample.CPU_SECONDS)
+            < MAX_IDLE_CPU_SECONDS * getWriterIds().size();
   }
 
   <T> T readTable(long tableId, Function<TableSnapshot, T> reader) {

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -39,11 +40,16 @@ import picocli.CommandLine.Spec;
 public final class IngestCommand implements Callable<Integer> {
   private static final long WRITER_MEMORY_BYTES_PER_CORE = 2L << 30;
 
+  private static final Map<String, String> PROMPT_COMPACTION =
+      Map.of("compaction.level0_delay", "3s", "compaction.level1_delay", "6s");
+
   private enum Scenario {
     BACKLOG,
     STEADY,
     DRAIN,
-    LAYOUT
+    LAYOUT,
+    COPIES,
+    CHANGES
   }
 
   private enum PeerName {
@@ -56,7 +62,7 @@ public final class IngestCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       description =
-          "backlog, steady, drain (a backlog under continued traffic), or layout (one packed file against a file per partition and bucket).")
+          "backlog, steady, drain (a backlog under continued traffic), layout (one packed file against a file per partition and bucket), copies (a backlog with and without first_row), or changes (Debezium events for a table with a primary key).")
   private Scenario scenario = Scenario.BACKLOG;
 
   @Option(names = "--rate", description = "Records a second of the generated traffic.")
@@ -99,6 +105,26 @@ public final class IngestCommand implements Callable<Integer> {
       names = "--hot-share",
       description = "Fraction of the sessions sent to partition 0, on top of the skew of the keys.")
   private double hotShare;
+
+  @Option(
+      names = "--copy-share",
+      description =
+          "Fraction of the events that are sent twice. The scenario copies has at least 0.01.")
+  private double copyShare;
+
+  @Option(
+      names = "--first-row",
+      description =
+          "Give the table of a steady load a primary key with first_row. Needs --copy-share.")
+  private boolean keepsFirstRows;
+
+  @Option(names = "--keys", description = "Rows of the table of the scenario changes.")
+  private int keyCount = 50_000_000;
+
+  @Option(
+      names = "--node-cpus",
+      description = "CPU list to which taskset pins all nodes that --writer-cpus does not.")
+  private @Nullable String nodeCpus;
 
   @Option(names = "--compression", description = "The producers' compression.type.")
   private String compression = "zstd";
@@ -154,7 +180,11 @@ public final class IngestCommand implements Callable<Integer> {
   private Map<String, String> writerSettings = Map.of();
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    if (keepsFirstRows && copyShare <= 0) {
+      throw new ParameterException(
+          command.commandLine(), "--first-row needs a positive --copy-share");
+    }
     if (!writerCpus.isEmpty() && writerCpus.size() != writerCount * coreCount) {
       throw new ParameterException(
           command.commandLine(),
@@ -184,7 +214,11 @@ public final class IngestCommand implements Callable<Integer> {
     Thread cleanUp = new Thread(() -> deleteCluster(nodes, directory));
     Runtime.getRuntime().addShutdownHook(cleanUp);
     writerSettings =
-        scenario == Scenario.BACKLOG ? Map.of("compaction.enabled", "false") : Map.of();
+        switch (scenario) {
+          case BACKLOG -> Map.of("compaction.enabled", "false");
+          case COPIES -> PROMPT_COMPACTION;
+          default -> Map.of();
+        };
     Map<String, String> clusterSettings = new HashMap<>(Map.of("catalog.snapshot_retention", "1m"));
     clusterSettings.putAll(settings);
     Figures figures = new Figures();
@@ -215,13 +249,23 @@ public final class IngestCommand implements Callable<Integer> {
                 System.currentTimeMillis(),
                 partitionCount,
                 true);
-        EventProducer producer = new EventProducer(cluster, dataset, hotShare, compression);
+        EventProducer producer =
+            new EventProducer(
+                cluster,
+                dataset,
+                hotShare,
+                scenario == Scenario.COPIES ? Math.max(0.01, copyShare) : copyShare,
+                compression);
         switch (scenario) {
           case BACKLOG ->
               runBacklog(
                   cluster, producer, figures, Files.createDirectory(directory.resolve("input")));
           case STEADY -> {
-            new SteadyBenchmark(cluster, figures, partitionCount)
+            new SteadyBenchmark(
+                    cluster,
+                    figures,
+                    partitionCount,
+                    keepsFirstRows ? FirstRowBenchmark.KEY_OPTIONS : Map.of())
                 .measureLoad(
                     producer,
                     warmUp,
@@ -235,6 +279,17 @@ public final class IngestCommand implements Callable<Integer> {
           }
           case DRAIN -> {
             new DrainBenchmark(cluster, figures, recordsPerSecond).measureDrain(producer, duration);
+            addMemory(cluster, figures);
+          }
+          case COPIES -> {
+            producer.produceEvents(duration, false, null, (_, _) -> {});
+            new FirstRowBenchmark(cluster, figures, producer, dataset)
+                .compareTables(duration, roundCount);
+            addMemory(cluster, figures);
+          }
+          case CHANGES -> {
+            new ChangeBenchmark(cluster, figures, keyCount, partitionCount, seed)
+                .measureChanges(recordsPerSecond, warmUp, duration, roundCount);
             addMemory(cluster, figures);
           }
           case LAYOUT ->
@@ -262,7 +317,7 @@ public final class IngestCommand implements Callable<Integer> {
     if (!skipsCompaction) {
       printProgress("Loading and compacting LogLake");
       cluster.getLocalCluster().stopNodes(cluster.getWriterIds());
-      writerSettings = Map.of("compaction.level0_delay", "3s", "compaction.level1_delay", "6s");
+      writerSettings = PROMPT_COMPACTION;
       cluster.getLocalCluster().startNodes(cluster.getWriterIds());
       benchmark.measureCompaction();
     }
@@ -294,7 +349,7 @@ public final class IngestCommand implements Callable<Integer> {
 
   private List<String> getPinningCommand(String nodeId) {
     if (writerCpus.isEmpty() || !nodeId.startsWith("writer")) {
-      return List.of();
+      return nodeCpus == null ? List.of() : List.of("taskset", "--cpu-list", nodeCpus);
     }
     int writerIndex = Integer.parseInt(nodeId.substring("writer-".length())) - 1;
     return List.of(
@@ -312,8 +367,14 @@ public final class IngestCommand implements Callable<Integer> {
         Long.toString(
             isWriter
                 ? coreCount * WRITER_MEMORY_BYTES_PER_CORE
-                : nodeId.startsWith("kafka") ? 6L << 30 : 2L << 30));
+                : nodeId.startsWith("kafka") || (nodeId.startsWith("query") && runsQueries())
+                    ? 6L << 30
+                    : 2L << 30));
     return values;
+  }
+
+  private boolean runsQueries() {
+    return scenario == Scenario.COPIES || scenario == Scenario.CHANGES;
   }
 
   private void printProgress(String message) {

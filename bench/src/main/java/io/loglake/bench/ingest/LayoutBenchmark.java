@@ -54,7 +54,7 @@ final class LayoutBenchmark {
   LayoutBenchmark(IngestCluster cluster, Figures figures, Dataset dataset, Duration interval) {
     this.cluster = cluster;
     this.figures = figures;
-    tableId = cluster.createTable("layout");
+    tableId = cluster.createTable("layout", Map.of());
     RecordConverter converter = new RecordConverter(SCHEMA, EpochUnit.MS);
     EventJsonEncoder encoder = new EventJsonEncoder();
     List<Batch> batches = new ArrayList<>();

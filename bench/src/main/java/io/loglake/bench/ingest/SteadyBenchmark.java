@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.math.Stats;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.loglake.bench.common.Latencies;
+import io.loglake.catalog.TableOptions;
 import io.loglake.core.ErrorCode;
 import io.loglake.core.Futures;
 import io.loglake.core.LogLakeException;
@@ -27,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,6 +45,7 @@ final class SteadyBenchmark {
   private final IngestCluster cluster;
   private final Figures figures;
   private final long tableId;
+  private final boolean hasKey;
   private final AtomicLongArray nextProbeMillis;
   private final List<Queue<Probe>> pendingProbes;
   private final List<List<Double>> delaysByPartition;
@@ -69,10 +72,15 @@ final class SteadyBenchmark {
 
   private record Probe(long offset, long acknowledgedMillis) {}
 
-  SteadyBenchmark(IngestCluster cluster, Figures figures, int partitionCount) {
+  SteadyBenchmark(
+      IngestCluster cluster,
+      Figures figures,
+      int partitionCount,
+      Map<String, String> tableOptions) {
+    hasKey = tableOptions.containsKey(TableOptions.PRIMARY_KEY);
     this.cluster = cluster;
     this.figures = figures;
-    tableId = cluster.createTable("events");
+    tableId = cluster.createTable("events", tableOptions);
     assignment = Assignment.openProperty(cluster.getCatalog(), tableId);
     nextProbeMillis = new AtomicLongArray(partitionCount);
     pendingProbes =
@@ -132,11 +140,11 @@ final class SteadyBenchmark {
     Futures.await(production);
     Futures.await(restart);
     observeUntil(
-        () -> cluster.readTable(tableId, TableSnapshot::getRowCount) >= producer.getRecordCount(),
+        () -> cluster.countVisibleRecords(tableId) >= producer.getRecordCount(),
         producer,
         new ArrayList<>());
     long rowCount = cluster.readTable(tableId, TableSnapshot::getRowCount);
-    if (rowCount != producer.getRecordCount()) {
+    if (rowCount != producer.getRecordCount() - (hasKey ? producer.getCopyCount() : 0)) {
       throw new LogLakeException(
           ErrorCode.DATA_CORRUPTED,
           "LogLake saved %d rows of %d records".formatted(rowCount, producer.getRecordCount()));
@@ -204,19 +212,22 @@ final class SteadyBenchmark {
   private void observeUntil(BooleanSupplier condition, EventProducer producer, List<Long> lags) {
     while (true) {
       boolean isLast = condition.getAsBoolean();
-      lags.add(producer.getRecordCount() - cluster.readTable(tableId, TableSnapshot::getRowCount));
-      Map<Integer, SourcePosition> positions =
-          cluster.readTable(tableId, TableSnapshot::getSourcePositions);
+      lags.add(producer.getRecordCount() - cluster.countVisibleRecords(tableId));
+      TableSnapshot table = cluster.readTable(tableId, Function.identity());
       long nowMillis = System.currentTimeMillis();
-      positions.forEach(
-          (partition, position) -> {
-            Queue<Probe> probes = pendingProbes.get(partition);
-            while (!probes.isEmpty() && probes.element().offset() < position.nextOffset()) {
-              delaysByPartition
-                  .get(partition)
-                  .add((nowMillis - probes.remove().acknowledgedMillis()) / 1e3);
-            }
-          });
+      table
+          .getSourcePositions()
+          .keySet()
+          .forEach(
+              partition -> {
+                Queue<Probe> probes = pendingProbes.get(partition);
+                while (!probes.isEmpty()
+                    && probes.element().offset() < table.getVisibleOffset(partition)) {
+                  delaysByPartition
+                      .get(partition)
+                      .add((nowMillis - probes.remove().acknowledgedMillis()) / 1e3);
+                }
+              });
       observeAssignment();
       if (System.nanoTime() - nextTrimNanos >= 0) {
         nextTrimNanos = System.nanoTime() + TRIM_INTERVAL.toNanos();
