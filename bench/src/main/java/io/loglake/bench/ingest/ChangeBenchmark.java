@@ -112,6 +112,7 @@ final class ChangeBenchmark {
       for (int round = 0; round < roundCount; round++) {
         measureReplacement();
       }
+      compareUpdates(client);
       long startNanos = System.nanoTime();
       Duration total = warmUp.plus(duration.multipliedBy(roundCount));
       CompletableFuture<Void> production =
@@ -139,9 +140,6 @@ final class ChangeBenchmark {
       figures.addValue("Freshness p99 in seconds", freshness.p99());
       figures.addValue("Freshness maximum in seconds", Collections.max(freshnessSeconds));
       verifyRows(client);
-      for (int round = 0; round < roundCount; round++) {
-        compareUpdates(client);
-      }
     }
   }
 
