@@ -4,6 +4,8 @@ import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.RowIds;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.vector.ColumnVector;
+import io.loglake.format.PageBuckets;
+import io.loglake.format.RowRange;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,33 @@ final class KeyLocations {
       if (startIndexes[index] < startIndexes[index + 1]
           && (!comparesTimes || hasTime(index, timeRange))) {
         return true;
+      }
+    }
+    return false;
+  }
+
+  boolean comparesTimes() {
+    return comparesTimes;
+  }
+
+  /**
+   * Returns whether a record has the bucket and the time of a row of {@code page}. {@code
+   * spanTimes} are those of its span.
+   */
+  boolean hasRecord(PageBuckets page, long[] spanTimes) {
+    int firstRow = page.getSpan().start();
+    for (int index = 0; index < page.buckets().size(); index++) {
+      int bucketIndex = page.buckets().getInt(index) - range.start();
+      RowRange rows = page.getRows(index);
+      for (int row = rows.start(); row < rows.end(); row++) {
+        if (Arrays.binarySearch(
+                times,
+                startIndexes[bucketIndex],
+                startIndexes[bucketIndex + 1],
+                spanTimes[row - firstRow])
+            >= 0) {
+          return true;
+        }
       }
     }
     return false;

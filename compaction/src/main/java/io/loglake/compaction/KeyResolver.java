@@ -1,5 +1,6 @@
 package io.loglake.compaction;
 
+import com.google.common.base.Preconditions;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
@@ -15,12 +16,14 @@ import io.loglake.core.vector.LongVector;
 import io.loglake.format.DataFileReader;
 import io.loglake.format.DeletionVectors;
 import io.loglake.format.KeyHasher;
+import io.loglake.format.PageBuckets;
 import io.loglake.format.RowRange;
 import io.loglake.format.VectorSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -242,12 +245,43 @@ final class KeyResolver {
       DataFile file, BucketRange buckets, KeyLocations locations, PageConsumer consumer) {
     if (locations.hasRecord(file.buckets(), file.times())) {
       DataFileReader reader = Futures.await(openReader(file));
+      List<PageBuckets> pages =
+          Futures.await(
+              reader.findPageBuckets(buckets, locations::hasRecord, ReadPriority.BACKGROUND));
       readPages(
           reader,
           KeyReplay.listStoredColumns(task.key()),
-          Futures.await(reader.findPages(buckets, locations::hasRecord, ReadPriority.BACKGROUND)),
+          locations.comparesTimes()
+              ? selectPagesByTime(reader, pages, locations)
+              : listSpans(pages),
           consumer);
     }
+  }
+
+  /**
+   * A late record is within the time bounds of many pages, and this reads only one column of those.
+   */
+  private List<RowRange> selectPagesByTime(
+      DataFileReader reader, List<PageBuckets> pages, KeyLocations locations) {
+    List<RowRange> selected = new ArrayList<>();
+    Iterator<PageBuckets> unreadPages = pages.iterator();
+    readPages(
+        reader,
+        List.of(task.schema().getColumn(task.schema().timeFieldId())),
+        listSpans(pages),
+        (_, times) -> {
+          PageBuckets page = unreadPages.next();
+          Preconditions.checkState(
+              times.rowCount() == page.getSpan().getRowCount(), "Expected one batch for each page");
+          if (locations.hasRecord(page, ((LongVector) times.getColumn(0)).values())) {
+            selected.add(page.getSpan());
+          }
+        });
+    return selected;
+  }
+
+  private static List<RowRange> listSpans(List<PageBuckets> pages) {
+    return pages.stream().map(PageBuckets::getSpan).toList();
   }
 
   private void readPages(

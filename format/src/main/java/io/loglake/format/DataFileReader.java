@@ -376,10 +376,9 @@ public final class DataFileReader {
   }
 
   /**
-   * Returns, for each page, the rows of {@code buckets} from the first to the last bucket that
-   * passes {@code filter} with the times of that page.
+   * Returns, by page, those of {@code buckets} that pass {@code filter} with the times of the page.
    */
-  public CompletableFuture<List<RowRange>> findPages(
+  public CompletableFuture<List<PageBuckets>> findPageBuckets(
       BucketRange buckets, BiPredicate<BucketRange, TimeRange> filter, ReadPriority priority) {
     return loadSegments(
             segment ->

@@ -4,11 +4,11 @@ import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.TimeRange;
 import io.loglake.format.encoding.ByteSink;
 import io.loglake.format.encoding.ByteSource;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
-import java.util.function.IntPredicate;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.Encoding;
 
@@ -44,34 +44,25 @@ record IndexSegment(
     return index == 0 ? pages.getFirst().rows.start() : bucketEndRows[index - 1];
   }
 
-  /** Returns the rows of each page from the first to the last bucket that passes {@code filter}. */
-  List<RowRange> selectPages(BucketRange range, BiPredicate<BucketRange, TimeRange> filter) {
-    List<RowRange> selected = new ArrayList<>();
-    int first = 0;
+  /** Returns the buckets of {@code range} that pass {@code filter} with the times of their page. */
+  List<PageBuckets> selectPages(BucketRange range, BiPredicate<BucketRange, TimeRange> filter) {
+    List<PageBuckets> selected = new ArrayList<>();
+    int index = 0;
     for (Page page : pages) {
-      while (bucketEndRows[first] <= page.rows.start()) {
-        first++;
+      PageBuckets found = new PageBuckets(new IntArrayList(), new IntArrayList());
+      for (int start = page.rows.start(), end; start < page.rows.end(); start = end) {
+        end = Math.min(page.rows.end(), bucketEndRows[index]);
+        int bucket = buckets[index];
+        if (range.contains(bucket)
+            && filter.test(new BucketRange(bucket, bucket + 1), page.times)) {
+          found.buckets().add(bucket);
+          found.bounds().add(start);
+          found.bounds().add(end);
+        }
+        index += end == bucketEndRows[index] ? 1 : 0;
       }
-      int last = first;
-      while (bucketEndRows[last] < page.rows.end()) {
-        last++;
-      }
-      IntPredicate isSelected =
-          index ->
-              range.contains(buckets[index])
-                  && filter.test(new BucketRange(buckets[index], buckets[index] + 1), page.times);
-      int low = first;
-      while (low <= last && !isSelected.test(low)) {
-        low++;
-      }
-      while (last > low && !isSelected.test(last)) {
-        last--;
-      }
-      if (low <= last) {
-        selected.add(
-            new RowRange(
-                low == first ? page.rows.start() : bucketEndRows[low - 1],
-                Math.min(page.rows.end(), bucketEndRows[last])));
+      if (!found.buckets().isEmpty()) {
+        selected.add(found);
       }
     }
     return selected;

@@ -30,6 +30,9 @@ final class ReplayMonitor {
   private final SourceTopics topics;
   private final Map<ReplayProgress, EndOffsets> endOffsetsByReplay = new HashMap<>();
 
+  /** The version at which the table had read all records, which may still have been staged. */
+  private final Map<ReplayProgress, Long> readVersionsByReplay = new HashMap<>();
+
   private record EndOffsets(String topicId, Map<Integer, Long> offsetsByPartition) {}
 
   ReplayMonitor(Catalog catalog, SourceTopics topics) {
@@ -41,6 +44,7 @@ final class ReplayMonitor {
     // Properties are read first, so the snapshot has every table that they can refer to.
     List<ReplayProgress> replays = ReplayProgress.listAll(catalog);
     endOffsetsByReplay.keySet().retainAll(Set.copyOf(replays));
+    readVersionsByReplay.keySet().retainAll(Set.copyOf(replays));
     for (ReplayProgress replay : replays) {
       try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
         TableSnapshot table = snapshot.findTable(replay.tableId()).orElse(null);
@@ -56,6 +60,15 @@ final class ReplayMonitor {
   }
 
   private boolean isComplete(ReplayProgress replay, TableSnapshot table) {
+    Long readVersion =
+        readVersionsByReplay.computeIfAbsent(
+            replay, _ -> hasReadAllRecords(replay, table) ? table.getVersion() : null);
+    return readVersion != null
+        && table.getKeyState().stagedBatches().stream()
+            .noneMatch(batch -> batch.snapshotId() <= readVersion);
+  }
+
+  private boolean hasReadAllRecords(ReplayProgress replay, TableSnapshot table) {
     if (!SourceTopics.hasTopic(table)) {
       return true;
     }

@@ -8,6 +8,7 @@ import io.loglake.catalog.RestoreOptions;
 import io.loglake.catalog.TableOptions;
 import io.loglake.catalog.state.CatalogState;
 import io.loglake.catalog.state.TableState;
+import io.loglake.core.table.KeyState;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -47,7 +48,8 @@ final class RestoredProperties {
       // No client has seen a later row of a clone.
       if (options.isClone()) {
         result.properties.remove(key);
-      } else if (TableOptions.parse(table.definition()).hasTopic()) {
+      } else if (TableOptions.parse(table.definition()).hasTopic()
+          || (table.keyState() instanceof KeyState keys && !keys.stagedBatches().isEmpty())) {
         result.setValue(key, ReplayProgress.PENDING_VALUE);
       }
     }
