@@ -3,6 +3,7 @@ package io.loglake.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.cache.shard.ShardView;
 import io.loglake.cache.shard.TableCache;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +103,47 @@ class SegmentReplacementTest {
     long warmBytes = measureViewBytes(standby);
     runReports(10, standby);
     assertThat(measureViewBytes(standby)).isBetween(warmBytes, warmBytes + 4096);
+  }
+
+  @Test
+  void keepsTheRequiredIndexesOfAStandbyThatGetsFewScans() {
+    Shard owned = Shard.of(new BucketRange(0, Buckets.BUCKET_COUNT / 2));
+    Shard standby = Shard.of(new BucketRange(Buckets.BUCKET_COUNT / 2, Buckets.BUCKET_COUNT));
+    EventBatchBuilder rows = new EventBatchBuilder(400_000);
+    new EventGenerator(2, 1000, 3000, false, 0)
+        .generateEvents(
+            START_MILLIS,
+            START_MILLIS + 300_000,
+            _ -> true,
+            event -> rows.appendEvent(event, 1, rows.getRowCount()));
+    table.commitChange(
+        Operation.DELETE,
+        List.of(table.writeFile(2, List.of(rows.build()))),
+        table.getSnapshot().files());
+    table.service.setOwnedShards(table.getSnapshot(), List.of(owned, standby));
+    runReports(30, owned);
+    Segment segment =
+        getCache()
+            .getView(table.getSnapshot(), standby)
+            .getFileSets()
+            .getFirst()
+            .getSegments()
+            .getFirst();
+    Predicate<BlockKey> isRequiredIndex = key -> key instanceof BlockKey.Index && !key.isOptional();
+
+    for (int round = 0; round < 3; round++) {
+      table.runMaintenance();
+    }
+    long indexBytes = segment.getBlocks().getSizeBytes(1, isRequiredIndex);
+    getCache().getBlocks().dropBlocks(segment.getBlocks(), isRequiredIndex);
+    table.advanceClock(Duration.ofSeconds(6));
+    table.runMaintenance();
+
+    assertThat(indexBytes).isPositive();
+    assertThat(segment.getBlocks().getSizeBytes(1, isRequiredIndex)).isEqualTo(indexBytes);
+    runReports(3, standby);
+    assertThat(segment.getBlocks().getSizeBytes(0, isRequiredIndex))
+        .isBetween(indexBytes, indexBytes + 4096);
   }
 
   /** A scan that is preempted while it holds load memory would block all others on their cores. */

@@ -364,6 +364,11 @@ public final class BlockCache implements AutoCloseable {
         && memory.usedBytes + displacedBytes < FREE_SPACE_THRESHOLD * memory.capacityBytes;
   }
 
+  /** Returns whether new blocks would displace only budgeted indexes and blocks out of use. */
+  public boolean hasReclaimableMemory() {
+    return !isOvercommitted() && indexBudget.getCapacityBytes() > displacedBytes;
+  }
+
   /**
    * Returns whether the budget of optional indexes has room for {@code key} of {@code sizeBytes},
    * which would have saved recent scans {@code savedNanos}.

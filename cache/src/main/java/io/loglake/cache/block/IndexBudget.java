@@ -58,6 +58,10 @@ final class IndexBudget {
     registry.gauge("loglake.cache.index.capacity.bytes", this, budget -> budget.capacityBytes);
   }
 
+  long getCapacityBytes() {
+    return capacityBytes;
+  }
+
   /** Accounts for a block that enters the memory tier, or leaves it if {@code sizeBytes} < 0. */
   void addBlock(BlockKey key, long sizeBytes) {
     usedBytes.addAndGet(key.isBudgeted() ? sizeBytes : 0);

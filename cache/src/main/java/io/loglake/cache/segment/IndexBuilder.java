@@ -67,19 +67,7 @@ public final class IndexBuilder {
         SegmentReader reader =
             new SegmentReader(
                 segment, List.of(), new BackgroundReadContext(dictionaries, checkpoint), _ -> {})) {
-      Map<IndexType, Float> scoreByAdaptedType = new HashMap<>();
-      scoreByType.forEach(
-          (type, score) ->
-              runLogged(
-                  segment,
-                  type,
-                  () -> {
-                    if (type.listInputs().stream()
-                            .allMatch(fieldId -> segment.table.findColumn(fieldId) != null)
-                        && type.adaptTo(reader) instanceof IndexType adapted) {
-                      scoreByAdaptedType.merge(adapted, score, Math::max);
-                    }
-                  }));
+      Map<IndexType, Float> scoreByAdaptedType = adaptTypes(reader, scoreByType);
       Map<Class<?>, List<IndexType>> missingByClass = new HashMap<>();
       scoreByAdaptedType.forEach(
           (type, score) -> {
@@ -101,11 +89,49 @@ public final class IndexBuilder {
               types.stream().filter(type -> !reader.hasBlock(type)).forEach(abandonedTypes::add);
             });
       }
-      scoreByAdaptedType.forEach(
-          (type, score) ->
-              segment.getBlocks().raiseScore(dictionaries.getCodecs().qualifyKey(type), score));
+      raiseScores(reader, scoreByAdaptedType);
     }
     return abandonedTypes;
+  }
+
+  /**
+   * Raises the scores of the cached indexes of {@code scoreByType}, and returns whether {@code
+   * segment} has all that suit it.
+   */
+  public static boolean retainIndexes(Segment segment, Map<IndexType, Float> scoreByType) {
+    try (DictionaryLease dictionaries = segment.table.leaseDictionaries();
+        SegmentReader reader =
+            new SegmentReader(
+                segment, List.of(), new BackgroundReadContext(dictionaries), _ -> {})) {
+      Map<IndexType, Float> scoreByAdaptedType = adaptTypes(reader, scoreByType);
+      raiseScores(reader, scoreByAdaptedType);
+      return scoreByAdaptedType.keySet().stream().allMatch(reader::hasBlock);
+    }
+  }
+
+  private static Map<IndexType, Float> adaptTypes(
+      SegmentReader reader, Map<IndexType, Float> scoreByType) {
+    Segment segment = reader.getSegment();
+    Map<IndexType, Float> scoreByAdaptedType = new HashMap<>();
+    scoreByType.forEach(
+        (type, score) ->
+            runLogged(
+                segment,
+                type,
+                () -> {
+                  if (type.listInputs().stream()
+                          .allMatch(fieldId -> segment.table.findColumn(fieldId) != null)
+                      && type.adaptTo(reader) instanceof IndexType adapted) {
+                    scoreByAdaptedType.merge(adapted, score, Math::max);
+                  }
+                }));
+    return scoreByAdaptedType;
+  }
+
+  private static void raiseScores(SegmentReader reader, Map<IndexType, Float> scoreByType) {
+    TableCodecs.Generation codecs = reader.getContext().getDictionaries().getCodecs();
+    scoreByType.forEach(
+        (type, score) -> reader.getBlockGroup().raiseScore(codecs.qualifyKey(type), score));
   }
 
   private static void runLogged(Segment segment, IndexType type, Runnable action) {

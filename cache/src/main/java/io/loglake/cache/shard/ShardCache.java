@@ -58,6 +58,7 @@ public final class ShardCache {
   volatile List<Column> warmColumns = List.of();
 
   volatile long lastSwitchMillis;
+  volatile long lastIndexCheckMillis;
 
   /** Whether the last attempt to load the output of a compaction failed. */
   volatile boolean isCompactedLoadFailing;
@@ -128,6 +129,19 @@ public final class ShardCache {
 
   public boolean hasRecentQuery() {
     return table.getClock().millis() - lastQueryMillis < ACTIVE_MILLIS;
+  }
+
+  /** Returns whether this is the shard of a hot bucket, or one of its stripes. */
+  boolean isOneBucket() {
+    return shard.buckets().getBucketCount() == 1;
+  }
+
+  /** Returns the decayed number of scans that have read the most read segment. */
+  double getScanScore() {
+    return listSegments().stream()
+        .mapToDouble(segment -> segment.getBlocks().getScore(BlockKey.Structure.RUNS))
+        .max()
+        .orElse(0);
   }
 
   public synchronized List<Segment> listSegments() {

@@ -19,6 +19,7 @@ import io.loglake.core.table.Column;
 import io.loglake.core.table.TableSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,8 @@ public final class ShardMaintenance {
   static final float MIN_NEEDED_SCORE = 0.05f;
 
   private static final long SWITCH_INTERVAL_MILLIS = 10_000;
+  private static final long INDEX_CHECK_INTERVAL_MILLIS = 5000;
+  private static final int MODEL_SIZE_DIVISOR = 20;
 
   /** Segments below this size are always merged; above it, sizes grow by the merge ratio. */
   public static final int MIN_SEGMENT_ROWS = 8192;
@@ -248,7 +251,7 @@ public final class ShardMaintenance {
       if (listNewColumns(segment).isEmpty() && !isPromotionDue) {
         continue;
       }
-      boolean mayExceedShare = hasScans && table.getBlocks().hasFreeMemory();
+      boolean mayExceedShare = hasScans && canPrefetch(segment.getTimes().maxMillis());
       if (!mayExceedShare
           && segments.subList(0, index).stream()
                   .mapToLong(newer -> newer.getBlocks().getSizeBytes())
@@ -284,55 +287,86 @@ public final class ShardMaintenance {
   }
 
   /**
-   * In a shard that no query reads, such as a standby, builds the indexes that scans read in the
-   * node's other shards for the same times, newest first and while memory is free. Returns false if
-   * a shard that was not yet warm needs another round.
+   * Builds the indexes that scans read for the same times in the node's busiest shard, newest
+   * first. A standby must have them when it takes over, although few scans or none read it. Returns
+   * false if a shard that was not yet warm needs another round.
    */
   private boolean warmIndexes() {
-    if (columns.isEmpty() || shard.hasRecentQuery()) {
+    boolean wasWarm = !shard.warmColumns.isEmpty();
+    long nowMillis = table.getClock().millis();
+    if (columns.isEmpty()
+        || (wasWarm
+            ? Math.abs(nowMillis - shard.lastIndexCheckMillis) < INDEX_CHECK_INTERVAL_MILLIS
+            : shard.hasRecentQuery())) {
       return true;
     }
-    boolean wasWarm = !shard.warmColumns.isEmpty();
+    List<FileSet> modelSets = findModelSets();
     long indexedRowCount = 0;
-    for (FileSet set : shard.listScannedSets()) {
-      if (set.hasPrefetchedIndexes
-          || !isIndexedInBackground(set)
+    for (FileSet set : modelSets.isEmpty() ? List.<FileSet>of() : shard.listScannedSets()) {
+      if (!isIndexedInBackground(set)
+          || (set.hasPrefetchedIndexes && !table.isRecent(set.maxTimeMillis))
           || !set.segments.stream().allMatch(segment -> segment.isInMemory(columns))) {
         continue;
       }
       if (indexedRowCount >= MAX_SEGMENTS_PER_ROUND * (long) table.getSegmentRows()) {
         return wasWarm;
       }
-      if (!table.getBlocks().hasFreeMemory() || (wasWarm && !tryAcquireBudget(List.of(set)))) {
-        break;
-      }
-      runThrottled(set.getEstimatedRowCount(), () -> prefetchIndexes(set));
-      set.hasPrefetchedIndexes = true;
-      indexedRowCount += set.getEstimatedRowCount();
+      indexedRowCount += prefetchIndexes(set, modelSets) ? set.getEstimatedRowCount() : 0;
     }
+    shard.lastIndexCheckMillis = nowMillis;
     return true;
   }
 
   /**
-   * Leaves out costly indexes, which only scans can amortize. No scan has saved anything by the
-   * other optional ones yet, so they are the first to go.
+   * Keeps the required indexes of {@code set} above those of one-off scans, builds missing ones,
+   * and returns whether there were any. Cheap optional ones are built once, in free memory, and are
+   * the first to go because no scan has saved anything by them.
    */
-  private void prefetchIndexes(FileSet set) {
+  private boolean prefetchIndexes(FileSet set, List<FileSet> modelSets) {
+    boolean addsOptional =
+        !set.hasPrefetchedIndexes && !shard.hasRecentQuery() && table.getBlocks().hasFreeMemory();
+    if (!addsOptional && !(table.isRecent(set.maxTimeMillis) && canPrefetch(set.maxTimeMillis))) {
+      return false;
+    }
     Map<IndexType, Float> scoreByType =
-        IndexBuilder.findIndexesInUse(listSegments(findQueriedSets(set)));
-    scoreByType.keySet().removeIf(IndexPolicy::isCostly);
-    scoreByType.replaceAll((type, score) -> type.isOptional() ? 0 : score);
-    buildIndexes(set, scoreByType);
+        IndexBuilder.findIndexesInUse(listSegments(findCachedSources(set, modelSets)));
+    scoreByType
+        .keySet()
+        .removeIf(type -> addsOptional ? IndexPolicy.isCostly(type) : type.isOptional());
+    scoreByType.replaceAll((type, _) -> type.isOptional() ? 0 : MIN_OWNED_SCORE);
+    boolean isMissing = false;
+    for (Segment segment : set.segments) {
+      isMissing |= !IndexBuilder.retainIndexes(segment, scoreByType);
+    }
+    if (isMissing) {
+      buildIndexes(set, scoreByType);
+    }
+    set.hasPrefetchedIndexes = true;
+    return isMissing;
   }
 
-  /** Returns the cached sets of recently queried shards that overlap {@code set} in time. */
-  private List<FileSet> findQueriedSets(FileSet set) {
-    return findCachedSources(
-        set,
+  /** Returns the large sets of the most scanned other shard, if possible not of a hot key. */
+  private List<FileSet> findModelSets() {
+    List<FileSet> sets =
         table.getShards().values().stream()
-            .filter(ShardCache::hasRecentQuery)
+            .filter(other -> !other.equals(shard) && other.hasRecentQuery())
+            .max(
+                Comparator.comparing((ShardCache other) -> !other.isOneBucket())
+                    .thenComparingDouble(ShardCache::getScanScore))
+            .stream()
             .flatMap(other -> other.listScannedSets().stream())
-            .toList());
+            .toList();
+    // Small sets of late rows overlap all others, but scans need other indexes in them.
+    long maxRowCount = sets.stream().mapToLong(FileSet::getEstimatedRowCount).max().orElse(0);
+    return sets.stream()
+        .filter(set -> set.getEstimatedRowCount() * MODEL_SIZE_DIVISOR >= maxRowCount)
+        .toList();
+  }
+
+  /** Rows of the last day may also displace optional indexes and shards that are out of use. */
+  private boolean canPrefetch(long maxTimeMillis) {
+    return table.getBlocks().hasFreeMemory()
+        || (table.isRecent(maxTimeMillis) && table.getBlocks().hasReclaimableMemory());
   }
 
   private static List<Segment> listSegments(List<FileSet> sets) {
@@ -450,7 +484,7 @@ public final class ShardMaintenance {
   /** A merge would copy the many fresh rows of a hot key again and again within a minute. */
   private boolean isLargeAndFresh(FileSet set) {
     return set.isFresh()
-        && shard.shard.buckets().getBucketCount() == 1
+        && shard.isOneBucket()
         && set.getEstimatedRowCount() >= SegmentLoader.SMALL_SEGMENT_ROWS;
   }
 
