@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +91,7 @@ final class PageCursor implements BatchStream {
 
   /** Returns the position in the file of the last batch, which must come from one of the ranges. */
   int getFirstPosition() {
-    return Iterables.getOnlyElement(batchRows).start();
+    return Objects.requireNonNull(Iterables.getOnlyElement(batchRows)).start();
   }
 
   /** Returns the bits that {@code fileRows} has for the rows of the last batch. */

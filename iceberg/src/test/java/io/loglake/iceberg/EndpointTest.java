@@ -7,27 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Streams;
-import com.google.common.io.Resources;
-import com.google.common.primitives.Bytes;
 import com.google.common.reflect.Reflection;
 import com.sun.net.httpserver.Filter;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.loglake.catalog.Catalog;
-import io.loglake.catalog.Checkpoint;
-import io.loglake.catalog.state.LocalCatalog;
 import io.loglake.core.Json;
-import io.loglake.core.config.Settings;
 import io.loglake.core.storage.ByteRange;
-import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.DeletionVector;
 import io.loglake.core.table.KeyChange;
-import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
-import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import io.loglake.core.type.DataType;
 import io.loglake.format.DeletionVectors;
@@ -35,27 +27,16 @@ import io.loglake.s3.S3ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.time.Clock;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -74,140 +55,12 @@ import org.apache.iceberg.types.Types;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls both endpoints with the Java clients of Iceberg and of AWS. */
-class EndpointTest {
-  private static final long START_MILLIS = 1_800_000_000_000L;
-  private static final TableIdentifier EVENTS = TableIdentifier.of("public", "events");
-  private final AtomicBoolean isRestricted = new AtomicBoolean();
-  private final S3Credentials.KeyOwner reader =
-      new S3Credentials.KeyOwner(
-          "reader",
-          "password",
-          Duration.ofHours(12),
-          isRestricted::get,
-          _ -> true,
-          () -> Set.of("public"));
-  private final AtomicLong catalogMillis = new AtomicLong(START_MILLIS);
-  private final InstantSource catalogTime = () -> Instant.ofEpochMilli(catalogMillis.get());
-  private final LocalCatalog catalog = new LocalCatalog(catalogTime.withZone(ZoneOffset.UTC));
-  private final MemoryObjectStore store = new MemoryObjectStore();
-  private final byte[] content = createDataFile();
-  private final long tableId =
-      catalog
-          .createTable(
-              "events",
-              List.of(
-                  new Catalog.ColumnDefinition("id", DataType.BIGINT, false),
-                  new Catalog.ColumnDefinition("tags", DataType.MAP, true),
-                  new Catalog.ColumnDefinition("event_time", DataType.TIMESTAMP, true),
-                  new Catalog.ColumnDefinition("end_time", DataType.TIMESTAMPTZ, true),
-                  new Catalog.ColumnDefinition("price", DataType.createDecimal(7, 2), true),
-                  new Catalog.ColumnDefinition("day", DataType.DATE, true),
-                  new Catalog.ColumnDefinition("name", DataType.VARCHAR, true)),
-              Map.of("time_column", "event_time"))
-          .tableId();
-  private final String path = catalog.allocateFilePath(tableId);
-  private final String dataKey = tableId + "/data/" + content.length + "/" + path;
-  private final AtomicLong maxRestWriteBytes = new AtomicLong();
-  private HttpServer server;
-
-  /**
-   * Returns a file that LogLake 48cf409 wrote, with 2 MiB of unused bytes before its footer. It has
-   * ids 0 to 47, 1,001 ms apart; odd ids end one hour later.
-   */
-  private static byte[] createDataFile() {
-    try {
-      byte[] file = Resources.toByteArray(Resources.getResource("events-48cf409.parquet"));
-      int footerOffset = findFooterOffset(file);
-      byte[] padding = new byte[2 << 20];
-      new Random(1).nextBytes(padding);
-      return Bytes.concat(
-          Arrays.copyOf(file, footerOffset),
-          padding,
-          Arrays.copyOfRange(file, footerOffset, file.length));
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-  }
-
-  private static int findFooterOffset(byte[] file) {
-    return file.length
-        - 8
-        - ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(file.length - 8);
-  }
-
-  private S3Credentials createCredentials(Duration clockOffset) {
-    Clock clock = Clock.offset(Clock.systemUTC(), clockOffset);
-    var owners = Map.of("reader", reader);
-    return new S3Credentials(
-        "cluster secret", user -> Optional.ofNullable(owners.get(user)), (_, _) -> {}, clock);
-  }
-
-  private String startServer(Duration clockOffset) throws IOException {
-    await(store.writeObject(path, content));
-    DataFile file =
-        new DataFile(
-            path,
-            0,
-            48,
-            content.length,
-            10,
-            BucketRange.ALL,
-            new TimeRange(START_MILLIS, START_MILLIS + 47 * 1001),
-            0,
-            Map.of());
-    catalog.commitCheckpoint(
-        new Checkpoint(
-            tableId,
-            List.of(new Checkpoint.SourceRange(0, 0, new SourcePosition("topic", 48, 0))),
-            List.of(file),
-            List.of()));
-    Filter closer =
-        Filter.afterHandler("Closes the exchange, as a node's listener does", HttpExchange::close);
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server
-        .createContext(
-            RestCatalogHandler.PATH_PREFIX,
-            new RestCatalogHandler(
-                catalog, createCredentials(clockOffset), _ -> reader, Clock.systemUTC()))
-        .getFilters()
-        .addAll(
-            List.of(closer, Filter.beforeHandler("Records write sizes", this::recordWriteSizes)));
-    server
-        .createContext(
-            S3ReadHandler.PATH_PREFIX,
-            new S3ReadHandler(catalog, store, createCredentials(clockOffset)))
-        .getFilters()
-        .add(closer);
-    server.start();
-    return "http://127.0.0.1:" + server.getAddress().getPort();
-  }
-
-  @AfterEach
-  void stopServer() {
-    server.stop(0);
-  }
-
-  private S3ObjectStore createClient(String url, Duration issueOffset) {
-    S3Credentials.AccessKey key =
-        createCredentials(issueOffset).issueKey(getTable().getDefinition(), reader);
-    return new S3ObjectStore(
-        new Settings(
-            Map.of(
-                "s3.bucket",
-                IcebergMetadata.BUCKET,
-                "s3.endpoint",
-                url,
-                "s3.access_key_id",
-                key.id(),
-                "s3.secret_access_key",
-                key.secret())));
-  }
+class EndpointTest extends EndpointFixture {
 
   @Test
   void icebergJavaReadsFilteredRowsOfCommittedFiles() throws IOException {
@@ -472,18 +325,6 @@ class EndpointTest {
     }
   }
 
-  private void recordWriteSizes(HttpExchange exchange) {
-    exchange.setStreams(
-        null,
-        new FilterOutputStream(exchange.getResponseBody()) {
-          @Override
-          public void write(byte[] bytes, int offset, int length) throws IOException {
-            maxRestWriteBytes.accumulateAndGet(bytes.length, Math::max);
-            out.write(bytes, offset, length);
-          }
-        });
-  }
-
   @Test
   void loadsAMetadataTable() throws IOException {
     try (RESTCatalog rest = openRestCatalog(startServer(Duration.ZERO))) {
@@ -546,12 +387,6 @@ class EndpointTest {
           .hasMessageContaining("does not exist");
       assertThatThrownBy(() -> await(client.deleteObject(dataKey)))
           .hasMessageContaining("read-only");
-    }
-  }
-
-  private TableSnapshot getTable() {
-    try (var snapshot = catalog.openLatestSnapshot()) {
-      return snapshot.findTable(tableId).orElseThrow();
     }
   }
 
