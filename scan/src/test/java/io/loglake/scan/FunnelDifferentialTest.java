@@ -197,7 +197,7 @@ class FunnelDifferentialTest {
         rows.subList(rows.size() * file / FILE_COUNT, rows.size() * (file + 1) / FILE_COUNT));
   }
 
-  private static void appendRows(TestTable table, List<List<Object>> rows) {
+  static void appendRows(TestTable table, List<List<Object>> rows) {
     table.appendRows(
         Vectors.createBatch(SCHEMA.columns().stream().map(Column::type).toList(), rows));
     table.advanceClock(Duration.ofSeconds(11));
@@ -436,7 +436,7 @@ class FunnelDifferentialTest {
     return (START_MILLIS + random.nextInt(HISTORY_MILLIS)) / timeUnitMillis * timeUnitMillis;
   }
 
-  private static TableSchema createSchema() {
+  static TableSchema createSchema() {
     List<Column> columns = new ArrayList<>();
     for (String name :
         List.of("user_id", "event_time", "session", "device", "page", "kind", "item")) {

@@ -53,14 +53,21 @@ final class ScanCosts {
             latencyNanos));
   }
 
-  /** Returns the filter column and the group of a report, and an empty text for a funnel. */
+  /** Returns the filter column and the group of a report, or what a funnel has beside its key. */
   private static String describeShape(WorkloadQuery query) {
-    if (!(query instanceof WorkloadQuery.Campaign report)) {
-      return "";
-    }
-    return report.topMeasure() != null
-        ? "top list"
-        : (report.condition().attribute() + " by " + report.group()).toLowerCase(Locale.ROOT);
+    String shape =
+        switch (query) {
+          case WorkloadQuery.Campaign report when report.topMeasure() != null -> "top list";
+          case WorkloadQuery.Campaign report ->
+              report.condition().attribute() + " by " + report.group();
+          case WorkloadQuery.Funnel funnel when funnel.condition() != null ->
+              "funnel of one " + funnel.condition().attribute();
+          case WorkloadQuery.Funnel funnel when funnel.group() != null -> "funnel by group";
+          case WorkloadQuery.Funnel funnel ->
+              funnel.range().endMillis() == Range.OPEN ? "funnel until now" : "funnel, closed";
+          default -> "";
+        };
+    return shape.toLowerCase(Locale.ROOT);
   }
 
   int countScans() {
@@ -75,14 +82,16 @@ final class ScanCosts {
     }
     Collections.addAll(headings, "Mean", "Shortest / mean", "Intercept", "ns a row", "Latency");
     MarkdownTable table = new MarkdownTable(headings.toArray(String[]::new));
-    addRow(table, "funnel", scan -> scan.queryClass == QueryClass.FUNNEL);
-    addRow(table, "campaign", scan -> scan.queryClass == QueryClass.CAMPAIGN);
-    scans.stream()
-        .map(Scan::shape)
-        .filter(shape -> !shape.isEmpty())
-        .distinct()
-        .sorted()
-        .forEach(shape -> addRow(table, "- " + shape, scan -> scan.shape.equals(shape)));
+    for (QueryClass queryClass : List.of(QueryClass.FUNNEL, QueryClass.CAMPAIGN)) {
+      addRow(
+          table, queryClass.name().toLowerCase(Locale.ROOT), scan -> scan.queryClass == queryClass);
+      scans.stream()
+          .filter(scan -> scan.queryClass == queryClass)
+          .map(Scan::shape)
+          .distinct()
+          .sorted()
+          .forEach(shape -> addRow(table, "- " + shape, scan -> scan.shape.equals(shape)));
+    }
     addRow(table, "all", _ -> true);
     return table;
   }

@@ -49,6 +49,10 @@ public final class NativeMemory {
     ALL.set(ValueLayout.JAVA_BYTE, array + index, (byte) value);
   }
 
+  public static void setShort(long array, long index, int value) {
+    ALL.set(ValueLayout.JAVA_SHORT_UNALIGNED, array + 2 * index, (short) value);
+  }
+
   public static void setInt(long array, long index, int value) {
     ALL.set(ValueLayout.JAVA_INT_UNALIGNED, array + 4 * index, value);
   }
@@ -59,6 +63,10 @@ public final class NativeMemory {
 
   public static void setBytes(long address, byte[] source, int sourceOffset, int length) {
     MemorySegment.copy(source, sourceOffset, ALL, ValueLayout.JAVA_BYTE, address, length);
+  }
+
+  public static void copyInts(long address, int[] target, int targetOffset, int count) {
+    MemorySegment.copy(ALL, ValueLayout.JAVA_INT_UNALIGNED, address, target, targetOffset, count);
   }
 
   public static void copyBytes(long address, byte[] target, int targetOffset, int length) {

@@ -115,6 +115,11 @@ final class ChainIndex {
     return baseMillis + MAX_MILLIS - 1;
   }
 
+  /** Returns a time that the rows of few keys exceed. */
+  long getEndMillis() {
+    return baseMillis + getLastOffset(keyCount / 100);
+  }
+
   /** Returns the number of the key with {@code ordinal}, or {@link #keyCount} if it has no row. */
   int findKey(int ordinal) {
     return NativeMemory.getInt(keys, Math.min(ordinal, ordinalLimit));

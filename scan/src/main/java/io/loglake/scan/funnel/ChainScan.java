@@ -7,19 +7,15 @@ import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.OR;
 
 import io.loglake.cache.block.NativeMemory;
-import io.loglake.cache.block.Prefetcher;
-import io.loglake.cache.column.Runs;
 import io.loglake.cache.segment.SegmentReader;
-import io.loglake.engine.memory.QueryContext.Counter;
 import io.loglake.scan.filter.Bitmaps;
-import io.loglake.scan.filter.KernelDeclinedException;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.function.Function;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
-import org.jspecify.annotations.Nullable;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Reads the {@link LaneMatcher} flags of all keys of a shard from its {@link ChainIndex}. The keys
@@ -27,14 +23,12 @@ import org.jspecify.annotations.Nullable;
  * between shards and queries.
  */
 final class ChainScan {
+  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+  private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
   private final FunnelContext context;
-  private final Prefetcher prefetcher = new Prefetcher();
   private final int[] batchUnits = new int[RunUnits.MAX_COUNT];
   private final int[] batchKeys = new int[RunUnits.MAX_COUNT];
-  private final int[] runCodes = new int[Runs.MAX_RUN_LENGTH];
-
-  /** Pairs of a unit and an element of {@link ChainIndex#getRun}. */
-  private final IntArrayList listedRuns = new IntArrayList();
 
   /** By key; 0 for one without a selected row, or that a {@link LaneScan} has taken. */
   private int[] flags = new int[0];
@@ -57,7 +51,7 @@ final class ChainScan {
     ChainIndex index = binding.index();
     minOffset = Math.clamp(query.minTime - index.baseMillis, 0, ChainIndex.MAX_MILLIS - 1);
     keyCount = query.minTime > index.getMaxMillis() ? 0 : index.countKeysSince(minOffset);
-    flags = context.memory.grow(flags, (long) keyCount + LaneIndex.LANE_COUNT);
+    flags = context.memory.grow(flags, (long) keyCount + INTS.length());
     Arrays.fill(flags, 0, keyCount, query.impliedConditions.isEmpty() ? LaneMatcher.HAS_ROW : 0);
     int classCount = SpanLimits.countCertainClasses(query.windowMillis);
     for (int step = 0; step < query.stepCount; step++) {
@@ -72,13 +66,13 @@ final class ChainScan {
   private void markLatestChains(ChainIndex index, int node, int classCount, int flag) {
     long address = index.getLatestChains(node);
     int minChain = minOffset << CLASS_BITS;
-    for (int key = 0; key < keyCount; key += LaneMatcher.INTS.length()) {
-      IntVector chains = LaneMatcher.readSlots(address + (long) Integer.BYTES * key);
+    for (int key = 0; key < keyCount; key += INTS.length()) {
+      IntVector chains =
+          IntVector.fromMemorySegment(
+              INTS, MEMORY, address + (long) Integer.BYTES * key, ByteOrder.nativeOrder());
       VectorMask<Integer> fits =
           chains.compare(GE, minChain).and(chains.and(CLASS_MASK).lt(classCount));
-      IntVector.fromArray(LaneMatcher.INTS, flags, key)
-          .lanewise(OR, flag, fits)
-          .intoArray(flags, key);
+      IntVector.fromArray(INTS, flags, key).lanewise(OR, flag, fits).intoArray(flags, key);
     }
   }
 
@@ -112,16 +106,30 @@ final class ChainScan {
     }
   }
 
-  /** Moves the keys of the new units {@code from..to} to their initial {@code states}. */
+  /** Moves the keys of {@code units} to their initial {@code states}. */
   void seedStates(
+      LaneFunnel funnel,
+      ChainBinder.Binding binding,
+      FunnelUnits units,
+      LaneStates states,
+      UncertainUnits uncertainUnits) {
+    for (int from = 0; from < units.count; from += batchUnits.length) {
+      int to = Math.min(units.count, from + batchUnits.length);
+      seedBatch(funnel, binding, units.ordinals, from, to, states, uncertainUnits);
+    }
+  }
+
+  private void seedBatch(
+      LaneFunnel funnel,
       ChainBinder.Binding binding,
       int[] unitOrdinals,
       int from,
       int to,
       LaneStates states,
-      long originMillis) {
+      UncertainUnits uncertainUnits) {
+    FunnelQuery query = context.getQuery();
     ChainIndex index = binding.index();
-    long baseTime = index.baseMillis - originMillis;
+    long baseMillis = index.baseMillis - (funnel.chainOrigin << funnel.tickShift);
     // Each loop is short and has no branch, so that its cache misses overlap.
     for (int unit = from; unit < to; unit++) {
       batchKeys[unit - from] = index.findKey(unitOrdinals[unit]);
@@ -132,92 +140,32 @@ final class ChainScan {
       batchKeys[count] = batchKeys[unit - from];
       count += StepMasks.testLess(batchKeys[count], keyCount);
     }
+    int seededCount = 0;
     for (int position = 0; position < count; position++) {
+      int unit = batchUnits[position];
       int key = batchKeys[position];
-      states.setFlags(batchUnits[position], flags[key]);
-      states.setTime(
-          batchUnits[position], LaneMatcher.LAST_TIME, baseTime + index.getLastOffset(key));
+      states.addFlags(unit, flags[key]);
       flags[key] = 0;
+      long lastTick = (baseMillis + index.getLastOffset(key)) >> funnel.tickShift;
+      if (lastTick > LaneFunnel.MAX_TICK_COUNT) {
+        // No state holds a time so far after those of the other keys.
+        uncertainUnits.addEvents(unit, query.getAllSteps(), query.minTime, query.maxTime);
+      } else {
+        states.setTick(unit, LaneStates.LAST_TICK, (int) Math.max(0, lastTick));
+        states.setEpoch(unit, funnel.chainEpoch);
+        batchUnits[seededCount] = unit;
+        batchKeys[seededCount++] = key;
+      }
     }
-    for (int step = 0; step < context.getQuery().stepCount - 1; step++) {
+    for (int step = 0; step < query.stepCount - 1; step++) {
       long chains = index.getLatestChains(binding.nodes()[step]);
-      for (int position = 0; position < count; position++) {
+      for (int position = 0; position < seededCount; position++) {
         int start = NativeMemory.getInt(chains, batchKeys[position]) >> CLASS_BITS;
-        // Subtracts more than any window from a start before the time range.
-        states.setTime(
-            batchUnits[position],
-            step,
-            baseTime + start + ((long) (start - minOffset >> 31) << 32));
+        int tick = (int) Math.max(0, (baseMillis + start) >> funnel.tickShift);
+        // A start before the time range gives 0.
+        states.setTick(batchUnits[position], step, tick & ~(start - minOffset >> 31));
       }
     }
-  }
-
-  /** Lists the runs of the key {@code ordinal} that overlap some times, for {@link #addEvents}. */
-  void listRuns(
-      ChainBinder.Binding binding, int unit, int ordinal, long minMillis, long maxMillis) {
-    ChainIndex index = binding.index();
-    int key = index.findKey(ordinal);
-    if (key >= keyCount) {
-      return;
-    }
-    for (int position = index.getFirstRun(key); position < index.getFirstRun(key + 1); position++) {
-      int keyRun = index.getRun(position);
-      int run = ChainIndexBuilder.getRun(keyRun);
-      if (!(binding.readers()[keyRun >>> ChainIndex.RUN_BITS] instanceof SegmentReader reader)
-          || reader.getRuns().getMaxTime(run) < minMillis) {
-        return;
-      }
-      if (reader.getRuns().getMinTime(run) <= maxMillis) {
-        listedRuns.add(unit);
-        listedRuns.add(keyRun);
-      }
-    }
-  }
-
-  /**
-   * Adds the events of the listed runs in the time range, oldest run first, and empties the list.
-   */
-  void addEvents(ChainBinder.Binding binding, byte[] stepsByCode, UnitEvents events) {
-    @Nullable CodedRows[] segments = new CodedRows[binding.readers().length];
-    for (int position = 1; position < listedRuns.size(); position += 2) {
-      int keyRun = listedRuns.getInt(position);
-      openRows(binding, segments, keyRun)
-          .prefetchRows(ChainIndexBuilder.getRun(keyRun), prefetcher);
-    }
-    prefetcher.loadLines();
-    long minMillis = context.getQuery().minTime;
-    while (!listedRuns.isEmpty()) {
-      int keyRun = listedRuns.popInt();
-      int unit = listedRuns.popInt();
-      CodedRows rows = openRows(binding, segments, keyRun);
-      int run = ChainIndexBuilder.getRun(keyRun);
-      int start = rows.runs().getStart(run);
-      int length = rows.runs().getLength(run);
-      long runMillis = rows.runs().getMinTime(run);
-      rows.column().readCodes(run, 0, length, runCodes, 0);
-      events.reserveEvents(length);
-      for (int offset = 0; offset < length; offset++) {
-        long time = runMillis + rows.times().getOffset(start + offset);
-        events.addEventIfStep(
-            unit, time, stepsByCode[runCodes[offset] + 1] & (int) (~(time - minMillis) >> 63));
-      }
-    }
-  }
-
-  private static CodedRows openRows(
-      ChainBinder.Binding binding, @Nullable CodedRows[] segments, int keyRun) {
-    int segment = keyRun >>> ChainIndex.RUN_BITS;
-    CodedRows rows = segments[segment];
-    if (rows == null) {
-      rows =
-          CodedRows.tryOpen(Objects.requireNonNull(binding.readers()[segment]), binding.fieldId());
-      if (rows == null) {
-        throw new KernelDeclinedException(
-            Counter.DECLINED_DATA_ERROR, "The column of the steps was loaded again without codes");
-      }
-      segments[segment] = rows;
-    }
-    return rows;
   }
 
   /** Returns the units of the keys that no {@link LaneScan} has taken. */
@@ -226,7 +174,7 @@ final class ChainScan {
     long keyOrdinals = binding.index().getOrdinals();
     for (int key = 0; key < keyCount; key++) {
       ordinals[key] = NativeMemory.getInt(keyOrdinals, key);
-      flags[key] = LaneStates.getLevel(flags[key], flags[key]);
+      flags[key] = LaneStates.getLevel(flags[key]);
     }
     return new UnitResults(keyCount, ordinals, flags, flags, flags, new Object[0]);
   }

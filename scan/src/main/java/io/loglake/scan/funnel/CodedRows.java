@@ -5,6 +5,7 @@ import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.segment.SegmentReader;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The times of a segment's rows, and their codes in the column of a funnel's steps. */
@@ -20,6 +21,18 @@ record CodedRows(Runs runs, TimeColumn times, FixedColumn column) {
   /** Returns the bits that any code of the segment takes after adding 1. */
   int getCodeBits() {
     return StepMasks.getBitLength(column.getDictionary().getCodeLimit());
+  }
+
+  /**
+   * Copies the codes of {@code length} rows from {@code offset} of {@code run}, which must have at
+   * most 16 bits. May overwrite up to 64 more elements.
+   */
+  void copyCodes(int run, int offset, int length, char[] target) {
+    if (column.isConstant(run)) {
+      Arrays.fill(target, 0, length, (char) column.getRunValue(run));
+    } else {
+      column.copyCodes(column.getFirstEntry(run) + offset, length, target, 0);
+    }
   }
 
   /** Adds the times and the codes of {@code run}. */

@@ -13,7 +13,7 @@ final class FunnelBuffers {
   private final RunUnits runUnits = new RunUnits(context, scan.units);
   final PostingScan postingScan = new PostingScan(context, scan.units, runUnits, events);
   final ChainScan chainScan = new ChainScan(context);
-  final LaneScan laneScan = new LaneScan(context, scan.units, runUnits, events, chainScan);
+  final LaneScan laneScan = new LaneScan(context, scan.units, events, chainScan);
   final RangeCursor cursor = new RangeCursor();
   private long sizeBytes;
 

@@ -104,11 +104,15 @@ final class FunnelUnits {
     for (int start = from; start < to; start += batchOrdinals.length) {
       int length = Math.min(batchOrdinals.length, to - start);
       readOrdinals(runOrdinals, runs, start, length);
-      count = claimSlots(unitByOrdinal, batchOrdinals, length, units, start);
-      // In claimSlots, this store would delay each load from the table.
-      for (int index = 0; index < length; index++) {
-        ordinals[units[start + index]] = batchOrdinals[index];
-      }
+      addBatchKeys(length, units, start);
+    }
+  }
+
+  private void addBatchKeys(int length, int[] units, int from) {
+    count = claimSlots(unitByOrdinal, batchOrdinals, length, units, from);
+    // In claimSlots, this store would delay each load from the table.
+    for (int index = 0; index < length; index++) {
+      ordinals[units[from + index]] = batchOrdinals[index];
     }
   }
 
@@ -128,9 +132,44 @@ final class FunnelUnits {
       addKeys(runOrdinals, runs, from, to, units);
       return;
     }
-    int length = to - from;
+    readOrdinals(runOrdinals, runs, from, to - from);
+    addBatchUnits(to - from, runGroups, units, from);
+  }
+
+  /**
+   * Replaces the key ordinals {@code units[from..to)} by their units, as {@link #addUnits} does.
+   */
+  void replaceOrdinals(int[] units, int from, int to, long[] batchGroups) {
+    System.arraycopy(units, from, batchOrdinals, 0, to - from);
+    if (context.getQuery().isGrouped()) {
+      addBatchUnits(to - from, batchGroups, units, from);
+    } else {
+      addBatchKeys(to - from, units, from);
+    }
+  }
+
+  /**
+   * Makes the {@code unitCount} bits of {@code cells} the units, in place of any other additions.
+   * Each output group has {@code wordsPerGroup} words of key ordinals. The levels are unspecified.
+   */
+  void addRankedUnits(long[] cells, int wordCount, int wordsPerGroup, int unitCount) {
+    ordinals = context.memory.grow(ordinals, unitCount);
+    groups = context.memory.grow(groups, unitCount);
+    levels = context.memory.grow(levels, unitCount);
+    for (int group = 0, unit = 0; group * wordsPerGroup < wordCount; group++) {
+      int firstUnit = unit;
+      for (int word = 0; word < wordsPerGroup; word++) {
+        for (long bits = cells[group * wordsPerGroup + word]; bits != 0; bits &= bits - 1) {
+          ordinals[unit++] = word << 6 | Long.numberOfTrailingZeros(bits);
+        }
+      }
+      Arrays.fill(groups, firstUnit, context.getQuery().isGrouped() ? unit : firstUnit, group);
+    }
+    count = unitCount;
+  }
+
+  private void addBatchUnits(int length, long[] runGroups, int[] units, int from) {
     // Each loop is short and has few dependencies, so that its iterations overlap.
-    readOrdinals(runOrdinals, runs, from, length);
     for (int index = 0; index < length; index++) {
       batchSlots[index] = getFirstSlot(batchOrdinals[index], runGroups[index]);
     }

@@ -4,7 +4,7 @@ import io.loglake.cache.column.Runs;
 import io.loglake.engine.memory.MemoryAccount;
 import java.util.Arrays;
 
-/** Merges runs of one key into events in time order, for the builders of indexes. */
+/** Merges runs of one key into events in time order, for the builder of a {@link ChainIndex}. */
 final class KeyEvents {
   /** The time since the origin, above {@code codeBits} of the code plus 1. */
   long[] events = new long[0];

@@ -22,7 +22,11 @@ final class LaneBinder {
   private final FunnelQuery query;
   private final SpanIndexes spanIndexes;
   private final FunnelBuffers buffers;
-  private final LaneIndex.Type type;
+  private final int fieldId;
+
+  /** Whether a lane must have one run, because of groups or conditions. */
+  private final boolean needsRunLanes;
+
   private final @Nullable ChainBinder chainBinder;
 
   /** Whether lanes suit the conditions, groups and time range; null before the first shard. */
@@ -33,13 +37,15 @@ final class LaneBinder {
       FunnelQuery query,
       SpanIndexes spanIndexes,
       FunnelBuffers buffers,
-      LaneIndex.Type type) {
+      int fieldId,
+      boolean needsRunLanes) {
     this.spanIndexes = spanIndexes;
     this.task = task;
     this.query = query;
     this.buffers = buffers;
-    chainBinder = type.hasRunLanes() ? null : ChainBinder.tryCreate(task, query, type.fieldId());
-    this.type = type;
+    this.fieldId = fieldId;
+    this.needsRunLanes = needsRunLanes;
+    chainBinder = needsRunLanes ? null : ChainBinder.tryCreate(task, query, fieldId);
   }
 
   /** Returns null unless {@code query} needs only levels, and each step is one code of a column. */
@@ -50,19 +56,17 @@ final class LaneBinder {
         || query.needsSeenSteps
         || query.stepCount < 2
         || query.stepCount > LaneMatcher.MAX_STEP_COUNT
-        || query.windowMillis > LaneMatcher.MAX_WINDOW_MILLIS
         || !(query.selectsOnlySteps || query.impliedConditions.isEmpty())
         || !allMatch(query.aggregate.calls(), query::isResult)
         || task.isLookup()
         || findStepCodes(query) == null) {
       return null;
     }
-    boolean hasRunLanes =
+    boolean needsRunLanes =
         query.isGrouped()
             || !allMatch(query.otherConditions, condition -> SelectedRuns.isOnKey(task, condition));
     int fieldId = query.steps.getFirst().getFirst().getColumns().getFirst().fieldId();
-    return new LaneBinder(
-        task, query, spanIndexes, buffers, new LaneIndex.Type(fieldId, hasRunLanes));
+    return new LaneBinder(task, query, spanIndexes, buffers, fieldId, needsRunLanes);
   }
 
   private static int @Nullable [] findStepCodes(FunnelQuery query) {
@@ -99,7 +103,8 @@ final class LaneBinder {
     if (chains == null && isCheapest == null) {
       isCheapest =
           selected != null
-              && PathCosts.areLanesCheaper(query, readers, selected.share(), spanIndexes);
+              && PathCosts.areLanesCheaper(
+                  query, readers, needsRunLanes, selected.share(), spanIndexes);
     }
     return selected != null && (chains != null || Boolean.TRUE.equals(isCheapest))
         ? tryBindIndexes(split, chains, selected.bitmaps())
@@ -110,26 +115,36 @@ final class LaneBinder {
       Split split, ChainBinder.@Nullable Binding chains, Map<SegmentReader, long[]> selectedRuns) {
     List<SegmentReader> readers = new ArrayList<>(split.getSegments());
     readers.removeIf(reader -> chains != null && chains.covers(reader));
+    Object numbering = split.getOrdinals().getIdentity();
+    LaneIndex.Type keyType = new LaneIndex.Type(fieldId, false, numbering);
+    List<LaneIndex.Type> types =
+        needsRunLanes
+            ? List.of(keyType, new LaneIndex.Type(fieldId, true, numbering))
+            : List.of(keyType);
     // A chain index saves far more than these builds cost, which the policy cannot know.
     for (SegmentReader reader : readers) {
       if (chains != null
           && reader.getSegment().getEstimatedRowCount()
               <= task.table.getSegmentRows() / ChainBinder.NEWER_ROWS_DIVISOR) {
-        IndexBuilds.tryRun(() -> reader.getIndex(type));
+        IndexBuilds.tryRun(() -> reader.getIndex(keyType));
       }
     }
-    if (!ShardIndexes.requestAll(readers, type)) {
+    boolean isComplete = true;
+    for (LaneIndex.Type type : types) {
+      isComplete &= ShardIndexes.requestAll(readers, type);
+    }
+    if (!isComplete) {
       return null;
     }
     List<LaneFunnel.Segment> segments = new ArrayList<>();
     for (SegmentReader reader : readers) {
-      LaneIndex index = new LaneIndex(reader.getIndex(type));
-      if (index.hasNullTimes && query.selectsNullTimes) {
-        return null;
+      for (LaneIndex.Type type : types) {
+        LaneIndex index = new LaneIndex(reader.getIndex(type));
+        if (index.hasNullTimes && query.selectsNullTimes) {
+          return null;
+        }
+        segments.add(new LaneFunnel.Segment(reader, index, selectedRuns.get(reader)));
       }
-      segments.add(
-          new LaneFunnel.Segment(
-              reader, index, split.getOrdinals().getRunOrdinals(reader), selectedRuns.get(reader)));
     }
     // The builds may have added codes.
     int[] stepCodes = findStepCodes(query);
@@ -137,8 +152,16 @@ final class LaneBinder {
       return null;
     }
     LaneFunnel funnel =
-        new LaneFunnel(query, split.getOrdinals(), segments, stepCodes, chains, buffers.laneScan);
-    if (!funnel.hasNearIntervals()) {
+        LaneFunnel.tryCreate(
+            query,
+            split.getOrdinals(),
+            segments,
+            fieldId,
+            stepCodes,
+            needsRunLanes,
+            chains,
+            buffers.laneScan);
+    if (funnel == null) {
       return null;
     }
     if (chains != null) {

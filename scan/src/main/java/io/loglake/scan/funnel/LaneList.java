@@ -10,16 +10,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the lanes of a segment, and packs them into the tiles of a {@link LaneIndex}. */
 final class LaneList {
-  /** A longer lane would leave most of its tile empty, so it is cut into unordered ones. */
-  static final int MAX_LANE_LENGTH = 1023;
-
   /** The rank of a lane is the number of earlier lanes of its key in its interval, up to this. */
   private static final int UNORDERED_RANK = 7;
 
@@ -27,13 +23,18 @@ final class LaneList {
   private static final int MAX_TIME_CLASS_COUNT = 4;
 
   private static final int MIN_TIME_CLASS_LANES = 512;
+  private static final int MAX_CLASSIFIED_LENGTH = 80;
 
-  /** The fields of a sort key, above the lane's index. */
+  private static final int LENGTH_BITS = 13;
+  private static final int MAX_LENGTH = (1 << LENGTH_BITS) - 1;
+
+  /** The fields of a sort key, above the lane's index. A tile's lanes have one rank. */
   private static final int LENGTH_SHIFT = Integer.SIZE;
 
-  private static final int TIME_CLASS_SHIFT = LENGTH_SHIFT + 10;
+  private static final int TIME_CLASS_SHIFT = LENGTH_SHIFT + LENGTH_BITS;
   private static final int RANK_SHIFT = TIME_CLASS_SHIFT + 3;
-  private static final int PART_SHIFT = RANK_SHIFT + 3;
+  private static final int MERGED_SHIFT = RANK_SHIFT + 3;
+  private static final int PART_SHIFT = MERGED_SHIFT + 1;
 
   /**
    * The limits of a usable index. A segment of up to {@link #SMALL_ROW_COUNT} meets the first two.
@@ -47,44 +48,38 @@ final class LaneList {
   private static final int INTERVAL_HEAP_BYTES = 256;
 
   private final int rowCount;
-  private final int codeBits;
+  private final long runOrdinals;
   private final int partCount;
   private final MemoryAccount memory;
-  private final Long2ObjectOpenHashMap<Interval> intervalByBase = new Long2ObjectOpenHashMap<>();
 
-  private int[] slots;
-  private int slotCount;
+  /** For each interval, a sort key for each lane. */
+  private final Long2ObjectOpenHashMap<LongArrayList> keysByBase = new Long2ObjectOpenHashMap<>();
+
+  private short[] slots = new short[0];
   private int unorderedSlotCount;
-  private int keyNumber;
+
+  /** The interval, part and next rank of the current key. */
+  private long baseMillis;
+
   private long part;
+  private int nextRank;
 
   /** By lane; {@link #firstSlots} has one more element. */
   private int[] firstSlots = new int[1];
 
   private int[] runs = new int[0];
   private int[] flags = new int[0];
+  private int[] minTicks = new int[0];
+  private int[] maxTicks = new int[0];
   private int laneCount;
 
-  private static final class Interval {
-    final long baseMillis;
+  private short[] tileSlots = new short[0];
 
-    /** A sort key for each lane. */
-    final LongArrayList lanes = new LongArrayList();
-
-    int keyNumber;
-    int nextRank;
-
-    Interval(long baseMillis) {
-      this.baseMillis = baseMillis;
-    }
-  }
-
-  LaneList(int rowCount, int codeBits, int partCount, MemoryAccount memory) {
+  LaneList(int rowCount, long runOrdinals, int partCount, MemoryAccount memory) {
+    this.runOrdinals = runOrdinals;
     this.rowCount = rowCount;
-    this.codeBits = codeBits;
     this.partCount = partCount;
     this.memory = memory;
-    slots = memory.grow(new int[0], rowCount + rowCount / 8L);
   }
 
   /** Returns true only if {@link #tryCreateBlock} is not worth trying. */
@@ -92,72 +87,77 @@ final class LaneList {
     return runs.getRowCount() > SMALL_ROW_COUNT && FunnelSegment.hasLongRuns(runs);
   }
 
-  /** {@code keyPart} is below the part count. */
-  void startKey(int keyPart) {
+  /** Precedes the lanes of one key in the interval from {@code intervalBaseMillis}. */
+  void startKey(long intervalBaseMillis, int keyPart) {
+    baseMillis = intervalBaseMillis;
     part = keyPart;
-    keyNumber++;
+    nextRank = 0;
   }
 
-  void addSlot(int slot) {
-    if (slotCount == slots.length) {
-      slots = memory.grow(slots, slotCount + 1L);
-    }
-    slots[slotCount++] = slot;
-  }
-
-  /** Ends the lane of the slots since the last call. The lanes of a key come earliest first. */
-  void finishLane(int run, long baseMillis, int laneFlags) {
-    Interval interval = intervalByBase.get(baseMillis);
-    if (interval == null) {
-      memory.reserve(INTERVAL_HEAP_BYTES);
-      interval = new Interval(baseMillis);
-      intervalByBase.put(baseMillis, interval);
-    }
-    int rank = interval.keyNumber == keyNumber ? interval.nextRank : 0;
-    int length = slotCount - firstSlots[laneCount];
-    if (rank == UNORDERED_RANK
-        || length > MAX_LANE_LENGTH
-        || (laneFlags & LaneIndex.UNORDERED) != 0) {
-      rank = UNORDERED_RANK;
+  /** The lanes of a key come earliest first. */
+  void addLane(short[] laneSlots, int length, int run, int laneFlags, int minTick, int maxTick) {
+    int rank = (laneFlags & LaneIndex.UNORDERED) != 0 ? UNORDERED_RANK : nextRank;
+    if (rank == UNORDERED_RANK) {
       laneFlags |= LaneIndex.UNORDERED;
       unorderedSlotCount += length;
     } else {
-      interval.keyNumber = keyNumber;
-      interval.nextRank = rank + 1;
+      nextRank++;
     }
-    for (int pieceCount = Math.ceilDiv(length, MAX_LANE_LENGTH); pieceCount > 0; pieceCount--) {
-      int first = firstSlots[laneCount];
-      firstSlots = memory.grow(firstSlots, laneCount + 2L);
+    int first = firstSlots[laneCount];
+    slots = growSlots(slots, (long) first + length);
+    System.arraycopy(laneSlots, 0, slots, first, length);
+    if (laneCount == runs.length) {
       runs = memory.grow(runs, laneCount + 1L);
-      flags = memory.grow(flags, laneCount + 1L);
-      memory.reserve(Long.BYTES);
-      runs[laneCount] = run;
-      flags[laneCount] = laneFlags;
-      interval.lanes.add(part << PART_SHIFT | (long) rank << RANK_SHIFT | laneCount);
-      firstSlots[++laneCount] = first + (slotCount - first) / pieceCount;
+      flags = memory.grow(flags, runs.length);
+      minTicks = memory.grow(minTicks, runs.length);
+      maxTicks = memory.grow(maxTicks, runs.length);
+      firstSlots = memory.grow(firstSlots, runs.length + 1L);
+      memory.reserve((long) Long.BYTES * (runs.length - laneCount));
     }
+    runs[laneCount] = run;
+    flags[laneCount] = laneFlags;
+    minTicks[laneCount] = minTick;
+    maxTicks[laneCount] = maxTick;
+    LongArrayList keys = keysByBase.get(baseMillis);
+    if (keys == null) {
+      memory.reserve(INTERVAL_HEAP_BYTES);
+      keys = new LongArrayList();
+      keysByBase.put(baseMillis, keys);
+    }
+    keys.add(
+        part << PART_SHIFT
+            | (long) StepMasks.testNonZero(laneFlags & LaneIndex.MERGED) << MERGED_SHIFT
+            | (long) rank << RANK_SHIFT
+            | laneCount);
+    firstSlots[++laneCount] = first + length;
+  }
+
+  private short[] growSlots(short[] array, long minLength) {
+    if (minLength <= array.length) {
+      return array;
+    }
+    int length = MemoryAccount.checkArrayLength(minLength + array.length / 2);
+    memory.reserve((long) Short.BYTES * (length - array.length));
+    return Arrays.copyOf(array, length);
   }
 
   /**
    * Returns null if hot keys, short lanes or padding would make scans slower than without the
    * index.
    */
-  @Nullable Block tryCreateBlock(boolean hasNullTimes) {
+  @Nullable Block tryCreateBlock(
+      int codeBits, boolean hasNullTimes, int tickShift, LaneIntervals intervals) {
     if (unorderedSlotCount > SMALL_ROW_COUNT + rowCount / MIN_ROWS_PER_UNORDERED_SLOT
         || laneCount > Math.max(SMALL_ROW_COUNT, rowCount / MIN_ROWS_PER_LANE)) {
       return null;
     }
-    List<Interval> intervals =
-        intervalByBase.values().stream()
-            .sorted(Comparator.comparingLong(interval -> interval.baseMillis))
-            .toList();
-    LongArrayList intervalRecords = new LongArrayList();
+    long[] bases = keysByBase.keySet().toLongArray();
+    Arrays.sort(bases);
     IntArrayList tiles = new IntArrayList();
     IntArrayList firstTiles = IntArrayList.of(0);
     long positionCount = 0;
-    for (Interval interval : intervals) {
-      sortLanes(interval, intervalRecords);
-      positionCount = addTiles(interval.lanes, positionCount, tiles, firstTiles);
+    for (long base : bases) {
+      positionCount = addTiles(keysByBase.get(base), positionCount, tiles, firstTiles);
     }
     if (positionCount * LANE_COUNT > MAX_SLOTS_PER_ROW * ((long) rowCount + SMALL_ROW_COUNT)) {
       return null;
@@ -166,81 +166,86 @@ final class LaneList {
     tiles.add((int) positionCount);
     Block block =
         Block.allocate(
-            new long[] {codeBits, intervals.size(), partCount, hasNullTimes ? 1 : 0},
-            (long) Long.BYTES * intervalRecords.size(),
+            new long[] {
+              codeBits,
+              bases.length,
+              partCount,
+              hasNullTimes ? 1 : 0,
+              tickShift,
+              intervals.shift(),
+              intervals.endMillis()
+            },
+            (long) Long.BYTES * bases.length,
             (long) Integer.BYTES * tiles.size(),
-            (long) LaneIndex.POSITION_BYTES * tileCount,
+            (long) Integer.BYTES * LANE_COUNT * tileCount,
             LaneIndex.POSITION_BYTES * positionCount,
-            (long) Integer.BYTES * firstTiles.size());
-    block.getWritableSection(4).copyFrom(MemorySegment.ofArray(firstTiles.toIntArray()));
-    block.getWritableSection(0).copyFrom(MemorySegment.ofArray(intervalRecords.toLongArray()));
+            (long) Integer.BYTES * firstTiles.size(),
+            (long) Integer.BYTES * LANE_COUNT * tileCount);
+    block.getWritableSection(0).copyFrom(MemorySegment.ofArray(bases));
     block.getWritableSection(1).copyFrom(MemorySegment.ofArray(tiles.toIntArray()));
+    block.getWritableSection(4).copyFrom(MemorySegment.ofArray(firstTiles.toIntArray()));
     LaneIndex index = new LaneIndex(block);
-    for (int interval = 0; interval < intervals.size(); interval++) {
+    for (int interval = 0; interval < bases.length; interval++) {
+      long[] keys = keysByBase.get(bases[interval]).elements();
       for (int tile = index.getFirstTile(interval, 0), first = 0;
           tile < index.getFirstTile(interval, BucketParts.COUNT);
           first += index.getLaneCount(tile++)) {
-        writeTile(index, tile, intervals.get(interval).lanes, first, block.getSection(2));
+        writeTile(index, tile, keys, first, block);
       }
     }
     return block;
   }
 
-  /** Also appends the times of the interval's record to {@code records}. */
-  private void sortLanes(Interval interval, LongArrayList records) {
-    long[] keys = interval.lanes.elements();
-    int count = interval.lanes.size();
-    int[] lastOffsets = new int[count];
-    int minOffset = Integer.MAX_VALUE;
-    for (int index = 0; index < count; index++) {
-      lastOffsets[index] = getLastOffset((int) keys[index]);
-      minOffset = Math.min(minOffset, getFirstOffset((int) keys[index]));
-    }
-    Arrays.sort(lastOffsets);
-    for (int offset : new int[] {0, minOffset, lastOffsets[count - 1], lastOffsets[count / 2]}) {
-      records.add(interval.baseMillis + offset);
-    }
+  private void sortLanes(long[] keys, int count) {
     int classCount = Math.clamp(count / partCount / MIN_TIME_CLASS_LANES, 1, MAX_TIME_CLASS_COUNT);
+    int[] sample = new int[classCount == 1 ? 0 : MIN_TIME_CLASS_LANES / 4];
+    Arrays.setAll(
+        sample, index -> maxTicks[(int) keys[(int) ((long) index * count / sample.length)]]);
+    Arrays.sort(sample);
     for (int index = 0; index < count; index++) {
       int lane = (int) keys[index];
       long timeClass = 0;
       for (int cut = 1; cut < classCount; cut++) {
-        timeClass += StepMasks.testLess(lastOffsets[count / classCount * cut], getLastOffset(lane));
+        timeClass += StepMasks.testLess(sample[sample.length * cut / classCount], maxTicks[lane]);
       }
-      // Lengths ascend and descend in turn, so a tile with two classes needs no more padding.
-      long length = timeClass % 2 == 0 ? getLength(lane) : MAX_LANE_LENGTH - getLength(lane);
+      // Long lanes are few, so each class of them would add much padding.
+      timeClass = getLength(lane) > MAX_CLASSIFIED_LENGTH ? classCount - 1 : timeClass;
+      // Lengths ascend and descend in turn, so a tile with two classes needs no more padding. The
+      // last class descends, so the tile with unused lanes is short.
+      long length =
+          (classCount - timeClass) % 2 == 0 ? getLength(lane) : MAX_LENGTH - getLength(lane);
       keys[index] |= timeClass << TIME_CLASS_SHIFT | length << LENGTH_SHIFT;
     }
     Arrays.sort(keys, 0, count);
   }
 
   /**
-   * Appends a record for each tile of the sorted {@code keys} and the end of each part, and returns
-   * the next position.
+   * Sorts {@code keys}, appends a record for each of their tiles and the end of each part, and
+   * returns the next position.
    */
   private long addTiles(
       LongArrayList keys, long position, IntArrayList tiles, IntArrayList partEnds) {
+    sortLanes(keys.elements(), keys.size());
     int firstPart = partEnds.size();
     for (int first = 0, end = 0; first < keys.size(); first = end) {
       while (partEnds.size() < firstPart + (keys.getLong(first) >>> PART_SHIFT)) {
         partEnds.add(tiles.size() / LaneIndex.TILE_INTS);
       }
       int length = 0;
-      int minOffset = Integer.MAX_VALUE;
-      int maxOffset = 0;
+      int minTick = Integer.MAX_VALUE;
+      int maxTick = 0;
       int tileFlags = 0;
-      for (;
-          end < Math.min(keys.size(), first + LANE_COUNT)
-              && (keys.getLong(end) ^ keys.getLong(first)) >>> RANK_SHIFT == 0;
-          end++) {
-        int lane = (int) keys.getLong(end);
+      while (end < Math.min(keys.size(), first + LANE_COUNT)
+          && (keys.getLong(end) ^ keys.getLong(first)) >>> RANK_SHIFT == 0) {
+        int lane = (int) keys.getLong(end++);
         length = Math.max(length, getLength(lane));
-        minOffset = Math.min(minOffset, getFirstOffset(lane));
-        maxOffset = Math.max(maxOffset, getLastOffset(lane));
+        minTick = Math.min(minTick, minTicks[lane]);
+        maxTick = Math.max(maxTick, maxTicks[lane]);
         tileFlags |= flags[lane];
       }
-      tiles.addElements(
-          tiles.size(), new int[] {(int) position, minOffset, maxOffset, tileFlags | end - first});
+      tiles.add((int) position);
+      tiles.add(tileFlags | end - first);
+      tiles.add(maxTick << Character.SIZE | minTick);
       position += length;
     }
     while (partEnds.size() < firstPart + partCount) {
@@ -249,33 +254,32 @@ final class LaneList {
     return position;
   }
 
-  private void writeTile(LaneIndex index, int tile, LongArrayList keys, int first, long laneRuns) {
-    long address = index.getSlots(tile);
-    int tileLength = (int) ((index.getSlots(tile + 1) - address) / LaneIndex.POSITION_BYTES);
-    for (int target = 0; target < LANE_COUNT; target++, address += Integer.BYTES) {
-      boolean isUsed = target < index.getLaneCount(tile);
-      int lane = isUsed ? (int) keys.getLong(first + target) : 0;
-      NativeMemory.setInt(laneRuns, (long) LANE_COUNT * tile + target, isUsed ? runs[lane] : 0);
-      int length = isUsed ? getLength(lane) : 0;
-      for (int position = 0, slot = firstSlots[lane]; position < length; position++) {
-        NativeMemory.setInt(address, (long) LANE_COUNT * position, slots[slot + position]);
-      }
-      int padding = (isUsed ? getLastOffset(lane) : index.getMaxOffset(tile)) << codeBits;
-      for (int position = length; position < tileLength; position++) {
-        NativeMemory.setInt(address, (long) LANE_COUNT * position, padding);
+  private void writeTile(LaneIndex index, int tile, long[] keys, int first, Block block) {
+    int slotCount = (int) (index.getSlots(tile + 1) - index.getSlots(tile)) / Short.BYTES;
+    tileSlots = growSlots(tileSlots, slotCount);
+    Arrays.fill(tileSlots, 0, slotCount, (short) 0);
+    for (int number = 0; number < index.getLaneCount(tile); number++) {
+      int lane = (int) keys[first + number];
+      long laneIndex = (long) LANE_COUNT * tile + number;
+      NativeMemory.setInt(block.getSection(2), laneIndex, runs[lane]);
+      NativeMemory.setInt(
+          index.getOrdinals(), laneIndex, NativeMemory.getInt(runOrdinals, runs[lane]));
+      int element = LaneIndex.getElement(number);
+      int start = firstSlots[lane];
+      for (int position = 0, end = getLength(lane); position < end; position++) {
+        tileSlots[LANE_COUNT * position + element] = slots[start + position];
       }
     }
+    MemorySegment.copy(
+        tileSlots,
+        0,
+        block.getWritableSection(3),
+        ValueLayout.JAVA_SHORT_UNALIGNED,
+        index.getSlots(tile) - index.getSlots(0),
+        slotCount);
   }
 
   private int getLength(int lane) {
     return firstSlots[lane + 1] - firstSlots[lane];
-  }
-
-  private int getFirstOffset(int lane) {
-    return slots[firstSlots[lane]] >>> codeBits;
-  }
-
-  private int getLastOffset(int lane) {
-    return slots[firstSlots[lane + 1] - 1] >>> codeBits;
   }
 }

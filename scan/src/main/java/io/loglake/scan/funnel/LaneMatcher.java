@@ -2,17 +2,24 @@ package io.loglake.scan.funnel;
 
 import static io.loglake.scan.funnel.LaneIndex.LANE_COUNT;
 import static io.loglake.scan.funnel.LaneIndex.POSITION_BYTES;
+import static jdk.incubator.vector.ShortVector.fromMemorySegment;
+import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.LE;
+import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.OR;
 
+import io.loglake.cache.block.NativeMemory;
+import io.loglake.scan.funnel.LaneFunnel.Interval;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -20,197 +27,447 @@ import jdk.incubator.vector.VectorSpecies;
  * Advances the states of the units of one tile of a {@link LaneIndex}, all lanes at once.
  *
  * <p>A state has for each step the start of the latest chain that ends in it. An event takes over
- * the start of the step before its own, and reaches its level if that is within the window. A
- * <em>late</em> event, which is not after all that the state has seen, is only noted in the state.
- * Times count from an origin that the caller keeps near the tile.
+ * the start of the step before its own, and reaches its level if that is certainly within the
+ * window. Three kinds of event are <em>uncertain</em>, and are reported to the caller: one that is
+ * not after all that the state has seen, one in the tick of a bound of the time range, and one
+ * whose chain ends within a tick of the window.
+ *
+ * <p>The ticks of a state count from the origin of its last interval, and those of the loops from
+ * the start of the current one.
+ *
+ * <p>No method takes or returns a vector. The compiler stops inlining them in a long caller, and
+ * then allocates the vector in each iteration. The loops end on an inequality, because the set-up
+ * of a counted loop takes as long as a short tile.
  */
 final class LaneMatcher {
   static final int MAX_STEP_COUNT = 5;
-  static final long MAX_WINDOW_MILLIS = 1L << 30;
 
-  /** The fields of a state, after the starts of all steps but the last. */
-  static final int LAST_TIME = MAX_STEP_COUNT - 1;
+  /**
+   * A step without a chain has its own index as its start, which any event of that step changes.
+   */
+  static final short MIN_TICK = 8;
 
-  /** Bounds of the times of the late events. The first is negated, so that both only rise. */
-  static final int NEGATED_FIRST_LATE_TIME = LAST_TIME + 1;
+  /** A state has two ints of two starts, one of its last tick and its flags, and the epoch. */
+  static final int FLAGS_FIELD = 2;
 
-  static final int LAST_LATE_TIME = LAST_TIME + 2;
-  static final int FLAGS = LAST_TIME + 3;
-  static final int FIELD_COUNT = FLAGS + 1;
+  static final int EPOCH_FIELD = 3;
+  static final int FIELD_COUNT = 4;
 
-  /** The initial value of every field: no chain, no event and, in its low bits, no flag. */
-  static final int NONE = -11 << 27;
-
-  /** The least other time. It is more than any window before every event. */
-  static final int EXPIRED = -21 << 26;
-
-  /** The flags have three masks of steps: those matched, those of late events, those reached. */
+  /** The lowest flags are the steps that the unit certainly has. */
   static final int STEP_MASK = (1 << MAX_STEP_COUNT) - 1;
 
-  static final int LATE_SHIFT = Byte.SIZE;
-  static final int REACHED_SHIFT = 2 * Byte.SIZE;
-
-  /** The flag of a unit that has a row of any code. */
+  /** The flag of a row of any code, if such a row makes a unit exist. */
   static final int HAS_ROW = STEP_MASK + 1;
 
+  /** The flags have the steps from the second on that a chain has reached, shifted by this. */
+  static final int REACHED_SHIFT = MAX_STEP_COUNT;
+
   private static final int SHORT_STEP_COUNT = 3;
+  private static final int HALF_COUNT = LANE_COUNT / 2;
 
-  static final VectorSpecies<Integer> INTS =
-      IntVector.SPECIES_PREFERRED.length() > LANE_COUNT
-          ? IntVector.SPECIES_512
-          : IntVector.SPECIES_PREFERRED;
+  /** No slot has this value after its ticks are cleared. */
+  private static final short NO_CODE = 1;
 
+  /** The rows of {@link #vectors}: the starts before and after, by step, and the durations. */
+  private static final int OLD_STARTS = 0;
+
+  private static final int NEW_STARTS = OLD_STARTS + MAX_STEP_COUNT;
+  private static final int DURATIONS = NEW_STARTS + MAX_STEP_COUNT;
+
+  /** The first tick that is neither late nor possibly before the time range. */
+  private static final int FIRST_TICKS = DURATIONS + MAX_STEP_COUNT;
+
+  private static final int LAST_TICKS = FIRST_TICKS + 1;
+  private static final int END_TICKS = LAST_TICKS + 1;
+  private static final int FLAGS = END_TICKS + 1;
+
+  /** The steps of the uncertain events, and bounds of their ticks. */
+  private static final int UNCERTAIN_STEPS = FLAGS + 1;
+
+  private static final int FIRST_UNCERTAIN_TICKS = UNCERTAIN_STEPS + 1;
+  private static final int LAST_UNCERTAIN_TICKS = FIRST_UNCERTAIN_TICKS + 1;
+  private static final int ELAPSED_TICKS = LAST_UNCERTAIN_TICKS + 1;
+
+  /** Constants of the interval. The compiler would repeat their broadcasts within the loops. */
+  private static final int CODES = ELAPSED_TICKS + 1;
+
+  private static final int GAP_MASKS = CODES + MAX_STEP_COUNT;
+  private static final int CODE_MASKS = GAP_MASKS + 1;
+  private static final int MAX_CERTAIN_TICKS = CODE_MASKS + 1;
+  private static final int ROW_COUNT = MAX_CERTAIN_TICKS + 1;
+
+  private static final VectorSpecies<Short> SHORTS =
+      ShortVector.SPECIES_PREFERRED.length() > LANE_COUNT
+          ? ShortVector.SPECIES_512
+          : ShortVector.SPECIES_PREFERRED;
+
+  private static final VectorSpecies<Integer> INTS = SHORTS.withLanes(int.class);
+
+  private static final ByteOrder ORDER = ByteOrder.nativeOrder();
   private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
   /** The states, at {@code field * LANE_COUNT + lane}. */
   final int[] fields = new int[FIELD_COUNT * LANE_COUNT];
 
-  /** By step and lane of one vector, in offsets of the interval: the starts before and after. */
-  private final int[] oldStarts = new int[MAX_STEP_COUNT * LANE_COUNT];
+  /** Arrays are not aligned, and a vector across two cache lines stalls a load after its store. */
+  private final MemorySegment scratch =
+      Arena.ofAuto().allocate((long) POSITION_BYTES * ROW_COUNT, POSITION_BYTES);
 
-  private final int[] newStarts = new int[MAX_STEP_COUNT * LANE_COUNT];
+  /** The address of shorts at {@code row * LANE_COUNT + element}. */
+  private final long vectors = scratch.address();
 
-  /** By step and lane of one vector, at least the duration of its shortest chain. */
-  private final int[] durations = new int[MAX_STEP_COUNT * LANE_COUNT];
-
-  /** By lane of one vector, the first offset that is neither late nor before the time range. */
-  private final int[] firstOffsets = new int[LANE_COUNT];
-
-  /** By step, its code in a slot. */
-  private final int[] codes = new int[MAX_STEP_COUNT];
+  /** By step, its code as in a slot. */
+  private final short[] codes = new short[MAX_STEP_COUNT];
 
   private int stepCount;
-  private int window;
-  private boolean marksRows;
+  private int startFieldCount;
+  private short rowFlag;
 
-  private int codeBits;
-  private int baseTime;
-  private int minOffset;
-  private int maxOffset;
+  /** The longest durations in ticks that certainly, and possibly, fit the window. */
+  private short certainWindow;
 
-  /** {@code marksAnyRow} sets a flag in the state of each lane with a row in the time range. */
-  void setFunnel(int[] stepCodes, long windowMillis, boolean marksAnyRow) {
-    stepCount = stepCodes.length;
-    Arrays.fill(codes, -1);
-    System.arraycopy(stepCodes, 0, codes, 0, stepCount);
-    window = (int) windowMillis;
-    marksRows = marksAnyRow;
+  private short possibleWindow;
+
+  private short tickMask;
+
+  /** Converts the ticks of the index to those of the funnel. */
+  private int tickShift;
+
+  private short baseTick;
+  private int epoch;
+
+  /** The ticks that may be in the time range, and those that are wholly in it. */
+  private short minPossibleTick;
+
+  private short maxPossibleTick;
+  private short minCertainTick;
+  private short maxCertainTick;
+
+  /** {@code marksAnyRow} sets {@link #HAS_ROW} for each lane with a row in the time range. */
+  void setFunnel(LaneFunnel funnel, boolean marksAnyRow) {
+    stepCount = funnel.stepCodes.length;
+    startFieldCount = stepCount <= SHORT_STEP_COUNT ? 1 : 2;
+    rowFlag = (short) (marksAnyRow ? HAS_ROW : 0);
+    certainWindow = (short) (((funnel.windowMillis + 1) >> funnel.tickShift) - 1);
+    possibleWindow = (short) (((funnel.windowMillis - 1) >> funnel.tickShift) + 1);
   }
 
-  /** The time range is {@code firstOffset..lastOffset}, inclusive, after the interval's base. */
-  void setInterval(int slotCodeBits, int intervalBaseTime, int firstOffset, int lastOffset) {
-    codeBits = slotCodeBits;
-    baseTime = intervalBaseTime;
-    minOffset = firstOffset;
-    maxOffset = lastOffset;
+  void setInterval(LaneFunnel funnel, Interval interval, long minMillis, long maxMillis) {
+    LaneIndex index = interval.segment.index();
+    for (int step = 0; step < MAX_STEP_COUNT; step++) {
+      int code = step < stepCount ? funnel.stepCodes[step] : -1;
+      codes[step] =
+          code >>> index.codeBits == 0 ? LaneIndex.encodeEvent(code, index.codeBits) : NO_CODE;
+    }
+    tickMask = (short) ((1 << LaneIndex.getTickBits(index.codeBits)) - 1);
+    int shift = funnel.tickShift;
+    // Java would take a longer shift of a short modulo 16.
+    tickShift = Math.min(shift - index.tickShift, Short.SIZE - 1);
+    baseTick = (short) interval.baseTick;
+    epoch = interval.epoch;
+    long base = interval.baseMillis >> shift;
+    int lastTick = (int) (((interval.endMillis - 1) >> shift) - base);
+    minPossibleTick = (short) Math.clamp((minMillis >> shift) - base, 0, lastTick + 1);
+    minCertainTick = (short) Math.clamp(((minMillis - 1) >> shift) + 1 - base, 0, lastTick + 1);
+    maxPossibleTick = (short) Math.clamp((maxMillis >> shift) - base, -1, lastTick);
+    maxCertainTick = (short) Math.clamp(((maxMillis + 1) >> shift) - 1 - base, -1, lastTick);
+    for (int step = 0; step < MAX_STEP_COUNT; step++) {
+      fillRow(CODES + step, codes[step]);
+    }
+    fillRow(GAP_MASKS, tickMask);
+    fillRow(CODE_MASKS, ~tickMask);
+    fillRow(MAX_CERTAIN_TICKS, maxCertainTick);
+    fillRow(OLD_STARTS + MAX_STEP_COUNT - 1, MAX_STEP_COUNT - 1 - baseTick);
+    fillRow(OLD_STARTS + SHORT_STEP_COUNT - 1, SHORT_STEP_COUNT - 1 - baseTick);
   }
 
-  /** The fields of the lanes that are not in {@code laneMask} are unspecified before and after. */
-  void matchTile(LaneIndex index, int tile, int laneMask) {
+  private void fillRow(int row, int value) {
+    for (int element = 0; element < LANE_COUNT; element += SHORTS.length()) {
+      ShortVector.broadcast(SHORTS, (short) value)
+          .intoMemorySegment(MEMORY, getRow(row, element), ORDER);
+    }
+  }
+
+  /**
+   * Returns the lanes of {@code laneMask} that have uncertain events. The fields of the other lanes
+   * are unspecified before and after.
+   */
+  int matchTile(LaneIndex index, int tile, int laneMask) {
     long start = index.getSlots(tile);
-    long end = index.getSlots(tile + 1);
-    boolean isCut = index.getMinOffset(tile) < minOffset || index.getMaxOffset(tile) > maxOffset;
-    for (int lane = 0; lane < LANE_COUNT; lane += INTS.length()) {
-      long address = start + (long) Integer.BYTES * lane;
-      int mask = laneMask >>> lane;
-      boolean hasLateEvents = loadStarts(address, lane, mask);
-      if (hasLateEvents) {
-        markLateEvents(address, end, lane, mask);
+    long sizeBytes = index.getSlots(tile + 1) - start;
+    long elementMask =
+        Integer.toUnsignedLong(
+            Integer.expand(laneMask, 0x5555_5555)
+                | Integer.expand(laneMask >>> HALF_COUNT, 0xaaaa_aaaa));
+    boolean hasEnd = index.getMaxTick(tile) >> tickShift > maxCertainTick;
+    boolean isCut = hasEnd || index.getMinTick(tile) >> tickShift < minCertainTick;
+    long uncertain = 0;
+    for (int element = 0; element < LANE_COUNT; element += SHORTS.length()) {
+      long address = start + (long) Short.BYTES * element;
+      long end = address + sizeBytes;
+      long mask = elementMask >>> element;
+      boolean isClipped =
+          (loadLastTicks(element, isCut ? 0 : rowFlag) & mask) != 0
+              && hasEarlySlots(address, element, mask);
+      loadStarts(element);
+      if (isClipped) {
+        markLateEvents(address, end, element, mask);
       }
-      if (marksRows) {
-        markRows(address, end, lane, mask);
+      if (isCut) {
+        markBounds(address, end, element, mask, hasEnd);
       }
+      isClipped |= isCut;
       if (stepCount <= SHORT_STEP_COUNT) {
-        matchThreeSteps(address, end, isCut || hasLateEvents);
+        matchThreeSteps(address, end, element, isClipped);
       } else {
-        matchFiveSteps(address, end, isCut || hasLateEvents);
+        matchFiveSteps(address, end, element, isClipped);
       }
-      storeResults(address + (end - start) - POSITION_BYTES, lane);
+      uncertain |= updateFlags(element) << element;
+      storeStates(element);
     }
+    int elements = (int) (uncertain & elementMask);
+    return Integer.compress(elements, 0x5555_5555)
+        | Integer.compress(elements, 0xaaaa_aaaa) << HALF_COUNT;
   }
 
-  /** Returns whether a lane may have a late event in the time range. */
-  private boolean loadStarts(long address, int lane, int laneMask) {
-    // Each step without a chain gets a start of its own, which any event of that step changes.
-    for (int step = 0; step < LAST_TIME; step++) {
-      getField(step, lane).max(NONE + step).sub(baseTime).intoArray(oldStarts, step * LANE_COUNT);
-    }
-    IntVector.broadcast(INTS, NONE + LAST_TIME - baseTime)
-        .intoArray(oldStarts, LAST_TIME * LANE_COUNT);
-    IntVector nextOffsets = getField(LAST_TIME, lane).add(1 - baseTime);
-    nextOffsets.max(minOffset).intoArray(firstOffsets, 0);
-    return (readOffsets(address).max(minOffset).lt(nextOffsets).toLong() & laneMask) != 0;
+  /** Returns the steps of the uncertain events of {@code lane}, and {@link #HAS_ROW}. */
+  int getUncertainSteps(int lane) {
+    return readElement(UNCERTAIN_STEPS, lane);
   }
 
-  private void markLateEvents(long address, long end, int lane, int laneMask) {
-    IntVector lastOffsets = getField(LAST_TIME, lane).sub(baseTime);
-    for (; address < end; address += POSITION_BYTES) {
-      IntVector offsets = readOffsets(address);
-      IntVector slotCodes = readSlots(address).and((1 << codeBits) - 1);
-      VectorMask<Integer> isLate = offsets.compare(LE, lastOffsets).and(slotCodes.compare(NE, 0));
-      if ((isLate.toLong() & laneMask) == 0) {
-        return;
+  int getFirstUncertainTick(int lane) {
+    return readElement(FIRST_UNCERTAIN_TICKS, lane);
+  }
+
+  int getLastUncertainTick(int lane) {
+    return readElement(LAST_UNCERTAIN_TICKS, lane);
+  }
+
+  /** Returns the flags of the state of {@code lane}. */
+  int getFlags(int lane) {
+    return readElement(FLAGS, lane);
+  }
+
+  /** Gives each lane the initial state. */
+  void clearStates() {
+    Arrays.fill(fields, 0);
+  }
+
+  private int readElement(int row, int lane) {
+    return NativeMemory.getUnsignedShort(vectors, row * LANE_COUNT + LaneIndex.getElement(lane));
+  }
+
+  /** Transposes the starts of the states, and moves them to the current interval. */
+  private void loadStarts(int element) {
+    ShortVector elapsed = fromMemorySegment(SHORTS, MEMORY, getRow(ELAPSED_TICKS, element), ORDER);
+    int field = 0;
+    do {
+      IntVector even = IntVector.fromArray(INTS, fields, getField(field, element));
+      IntVector odd = IntVector.fromArray(INTS, fields, getField(field, element) + HALF_COUNT);
+      ShortVector low =
+          even.and(0xffff).or(odd.lanewise(LSHL, Short.SIZE)).reinterpretAsShorts().sub(elapsed);
+      ShortVector high =
+          even.lanewise(LSHR, Short.SIZE).or(odd.and(~0xffff)).reinterpretAsShorts().sub(elapsed);
+      int step = 2 * field;
+      low.blend((short) step, low.lt(MIN_TICK))
+          .sub(baseTick)
+          .intoMemorySegment(MEMORY, getRow(OLD_STARTS + step, element), ORDER);
+      high.blend((short) (step + 1), high.lt(MIN_TICK))
+          .sub(baseTick)
+          .intoMemorySegment(MEMORY, getRow(OLD_STARTS + step + 1, element), ORDER);
+    } while (++field != startFieldCount);
+  }
+
+  /** Returns the elements that have seen a tick of the interval that is in the time range. */
+  private long loadLastTicks(int element, short laneFlag) {
+    IntVector current = IntVector.broadcast(INTS, epoch);
+    IntVector evenElapsed =
+        current
+            .sub(IntVector.fromArray(INTS, fields, getField(EPOCH_FIELD, element)))
+            .min(Short.MAX_VALUE);
+    IntVector oddElapsed =
+        current
+            .sub(IntVector.fromArray(INTS, fields, getField(EPOCH_FIELD, element) + HALF_COUNT))
+            .min(Short.MAX_VALUE);
+    ShortVector elapsed =
+        evenElapsed.and(0xffff).or(oddElapsed.lanewise(LSHL, Short.SIZE)).reinterpretAsShorts();
+    IntVector even = IntVector.fromArray(INTS, fields, getField(FLAGS_FIELD, element));
+    IntVector odd = IntVector.fromArray(INTS, fields, getField(FLAGS_FIELD, element) + HALF_COUNT);
+    ShortVector lastTicks =
+        even.lanewise(LSHR, Short.SIZE)
+            .or(odd.and(~0xffff))
+            .reinterpretAsShorts()
+            .sub(elapsed)
+            .max((short) 0)
+            .sub(baseTick);
+    ShortVector firstTicks = lastTicks.add((short) 1).max(minCertainTick);
+    elapsed.intoMemorySegment(MEMORY, getRow(ELAPSED_TICKS, element), ORDER);
+    lastTicks.intoMemorySegment(MEMORY, getRow(LAST_TICKS, element), ORDER);
+    firstTicks.intoMemorySegment(MEMORY, getRow(FIRST_TICKS, element), ORDER);
+    even.and(0xffff)
+        .or(odd.lanewise(LSHL, Short.SIZE))
+        .reinterpretAsShorts()
+        .or(laneFlag)
+        .intoMemorySegment(MEMORY, getRow(FLAGS, element), ORDER);
+    ShortVector.zero(SHORTS).intoMemorySegment(MEMORY, getRow(UNCERTAIN_STEPS, element), ORDER);
+    ShortVector.zero(SHORTS)
+        .intoMemorySegment(MEMORY, getRow(LAST_UNCERTAIN_TICKS, element), ORDER);
+    return firstTicks.compare(GT, minCertainTick).toLong();
+  }
+
+  /** Returns whether an element of {@code mask} starts before its first tick. */
+  private boolean hasEarlySlots(long address, int element, long mask) {
+    ShortVector slots = fromMemorySegment(SHORTS, MEMORY, address, ORDER);
+    ShortVector time = slots.and(tickMask).max(slots).lanewise(ASHR, tickShift);
+    return (time.lt(fromMemorySegment(SHORTS, MEMORY, getRow(FIRST_TICKS, element), ORDER)).toLong()
+            & mask)
+        != 0;
+  }
+
+  /** Marks the events in the time range that are not after all that their state has seen. */
+  private void markLateEvents(long address, long end, int element, long mask) {
+    int shift = tickShift;
+    ShortVector first =
+        fromMemorySegment(SHORTS, MEMORY, getRow(FIRST_TICKS, element), ORDER)
+            .min((short) (maxCertainTick + 1));
+    long lateElements = first.compare(GT, minCertainTick).toLong() & mask;
+    ShortVector minCertain = ShortVector.broadcast(SHORTS, minCertainTick);
+    ShortVector gapMask = fromMemorySegment(SHORTS, MEMORY, getRow(GAP_MASKS, element), ORDER);
+    ShortVector codeMask = fromMemorySegment(SHORTS, MEMORY, getRow(CODE_MASKS, element), ORDER);
+    ShortVector code0 = fromMemorySegment(SHORTS, MEMORY, getRow(CODES, element), ORDER);
+    ShortVector code1 = fromMemorySegment(SHORTS, MEMORY, getRow(CODES + 1, element), ORDER);
+    ShortVector code2 = fromMemorySegment(SHORTS, MEMORY, getRow(CODES + 2, element), ORDER);
+    ShortVector code3 = fromMemorySegment(SHORTS, MEMORY, getRow(CODES + 3, element), ORDER);
+    ShortVector code4 = fromMemorySegment(SHORTS, MEMORY, getRow(CODES + 4, element), ORDER);
+    ShortVector zero = ShortVector.zero(SHORTS);
+    ShortVector ticks = zero;
+    ShortVector steps = zero;
+    ShortVector firstTicks = zero;
+    ShortVector lastTicks = zero;
+    long earlyElements;
+    do {
+      ShortVector slots = fromMemorySegment(SHORTS, MEMORY, address, ORDER);
+      ticks = ticks.add(slots.and(gapMask).max(slots));
+      ShortVector time = ticks.lanewise(ASHR, shift);
+      VectorMask<Short> isEarly = time.lt(first);
+      ShortVector code = zero.blend(slots.and(codeMask), isEarly.and(time.compare(GE, minCertain)));
+      firstTicks = firstTicks.blend(time, steps.eq(zero));
+      lastTicks = lastTicks.blend(time, isEarly);
+      steps =
+          steps
+              .lanewise(OR, (short) 1, code.eq(code0))
+              .lanewise(OR, (short) 2, code.eq(code1))
+              .lanewise(OR, (short) 4, code.eq(code2))
+              .lanewise(OR, (short) 8, code.eq(code3))
+              .lanewise(OR, (short) 16, code.eq(code4));
+      earlyElements = isEarly.toLong() & lateElements;
+      address += POSITION_BYTES;
+    } while (earlyElements != 0 && address != end);
+    fromMemorySegment(SHORTS, MEMORY, getRow(FLAGS, element), ORDER)
+        .or(steps)
+        .intoMemorySegment(MEMORY, getRow(FLAGS, element), ORDER);
+    steps.intoMemorySegment(MEMORY, getRow(UNCERTAIN_STEPS, element), ORDER);
+    firstTicks.intoMemorySegment(MEMORY, getRow(FIRST_UNCERTAIN_TICKS, element), ORDER);
+    lastTicks.intoMemorySegment(MEMORY, getRow(LAST_UNCERTAIN_TICKS, element), ORDER);
+  }
+
+  /** Marks the events in the ticks of the bounds, and the lanes with a row between them. */
+  private void markBounds(long address, long end, int element, long mask, boolean hasEnd) {
+    int shift = tickShift;
+    ShortVector gapMask = fromMemorySegment(SHORTS, MEMORY, getRow(GAP_MASKS, element), ORDER);
+    ShortVector minCertain = ShortVector.broadcast(SHORTS, minCertainTick);
+    ShortVector maxCertain =
+        fromMemorySegment(SHORTS, MEMORY, getRow(MAX_CERTAIN_TICKS, element), ORDER);
+    ShortVector startTick =
+        ShortVector.broadcast(SHORTS, minPossibleTick < minCertainTick ? minPossibleTick : -1);
+    ShortVector endTick =
+        ShortVector.broadcast(SHORTS, maxPossibleTick > maxCertainTick ? maxPossibleTick : -1);
+    ShortVector zero = ShortVector.zero(SHORTS);
+    ShortVector ticks = zero;
+    long elementsWithRows = 0;
+    do {
+      ShortVector slots = fromMemorySegment(SHORTS, MEMORY, address, ORDER);
+      ticks = ticks.add(slots.and(gapMask).max(slots));
+      ShortVector time = ticks.lanewise(ASHR, shift);
+      long events = slots.lt(zero).toLong() & mask;
+      if (rowFlag != 0) {
+        elementsWithRows |=
+            time.compare(GE, minCertain).and(time.compare(LE, maxCertain)).toLong() & events;
       }
-      slotCodes = slotCodes.blend(0, isLate.and(offsets.compare(GE, minOffset)).not());
-      IntVector steps = IntVector.zero(INTS);
+      long elements = time.eq(startTick).or(time.eq(endTick)).toLong() & events;
+      if (elements != 0) {
+        time.intoMemorySegment(MEMORY, getRow(END_TICKS, element), ORDER);
+        markBoundEvents(address, element, elements);
+      }
+      if (!hasEnd && rowFlag == 0 && (time.lt(minCertain).toLong() & mask) == 0) {
+        break;
+      }
+      address += POSITION_BYTES;
+    } while (address != end);
+    fromMemorySegment(SHORTS, MEMORY, getRow(FLAGS, element), ORDER)
+        .lanewise(OR, rowFlag, VectorMask.fromLong(SHORTS, elementsWithRows))
+        .intoMemorySegment(MEMORY, getRow(FLAGS, element), ORDER);
+  }
+
+  /** Marks the events of {@code elements} at {@code address}, which are at {@link #END_TICKS}. */
+  private void markBoundEvents(long address, int firstElement, long elements) {
+    for (; elements != 0; elements &= elements - 1) {
+      int offset = Long.numberOfTrailingZeros(elements);
+      short code = (short) (NativeMemory.getUnsignedShort(address, offset) & ~tickMask);
+      int steps = rowFlag;
       for (int step = 0; step < stepCount; step++) {
-        steps = steps.lanewise(OR, 1 << LATE_SHIFT << step, slotCodes.eq(codes[step]));
+        steps |= code == codes[step] ? 1 << step : 0;
       }
-      setField(FLAGS, lane, getField(FLAGS, lane).or(steps));
-      VectorMask<Integer> isOther = steps.eq(0);
-      IntVector times = offsets.add(baseTime);
-      raiseField(NEGATED_FIRST_LATE_TIME, lane, times.neg().blend(NONE, isOther));
-      raiseField(LAST_LATE_TIME, lane, times.blend(NONE, isOther));
+      if (steps != 0) {
+        long element = vectors + Short.BYTES * (firstElement + offset);
+        int tick = NativeMemory.getUnsignedShort(element, END_TICKS * LANE_COUNT);
+        int oldSteps = NativeMemory.getUnsignedShort(element, UNCERTAIN_STEPS * LANE_COUNT);
+        int firstTick = NativeMemory.getUnsignedShort(element, FIRST_UNCERTAIN_TICKS * LANE_COUNT);
+        int lastTick = NativeMemory.getUnsignedShort(element, LAST_UNCERTAIN_TICKS * LANE_COUNT);
+        NativeMemory.setShort(element, UNCERTAIN_STEPS * LANE_COUNT, oldSteps | steps);
+        NativeMemory.setShort(
+            element,
+            FIRST_UNCERTAIN_TICKS * LANE_COUNT,
+            oldSteps == 0 ? tick : Math.min(firstTick, tick));
+        NativeMemory.setShort(element, LAST_UNCERTAIN_TICKS * LANE_COUNT, Math.max(lastTick, tick));
+      }
     }
-  }
-
-  private void markRows(long address, long end, int lane, int laneMask) {
-    long marked = 0;
-    long expected = laneMask & (1L << INTS.length()) - 1;
-    // Padding repeats the time of a row.
-    for (; address < end && (expected & ~marked) != 0; address += POSITION_BYTES) {
-      IntVector offsets = readOffsets(address);
-      marked |= offsets.compare(GE, minOffset).and(offsets.compare(LE, maxOffset)).toLong();
-    }
-    setField(
-        FLAGS,
-        lane,
-        getField(FLAGS, lane).lanewise(OR, HAS_ROW, VectorMask.fromLong(INTS, marked)));
   }
 
   /**
    * The steps are unrolled, so that their vectors stay in registers. One loop with a branch on the
    * step count is three times slower, because the compiler then allocates the vectors.
    */
-  private void matchFiveSteps(long address, long end, boolean isClipped) {
-    int shift = codeBits;
-    IntVector codeMask = IntVector.broadcast(INTS, (1 << shift) - 1);
-    IntVector first = readVector(firstOffsets, 0);
-    IntVector last = IntVector.broadcast(INTS, maxOffset);
-    IntVector code0 = IntVector.broadcast(INTS, codes[0]);
-    IntVector code1 = IntVector.broadcast(INTS, codes[1]);
-    IntVector code2 = IntVector.broadcast(INTS, codes[2]);
-    IntVector code3 = IntVector.broadcast(INTS, codes[3]);
-    IntVector code4 = IntVector.broadcast(INTS, codes[4]);
-    IntVector start0 = readVector(oldStarts, 0);
-    IntVector start1 = readVector(oldStarts, 1);
-    IntVector start2 = readVector(oldStarts, 2);
-    IntVector start3 = readVector(oldStarts, 3);
-    IntVector start4 = readVector(oldStarts, 4);
-    IntVector duration1 = IntVector.broadcast(INTS, Integer.MAX_VALUE);
-    IntVector duration2 = duration1;
-    IntVector duration3 = duration1;
-    IntVector duration4 = duration1;
-    for (; address < end; address += POSITION_BYTES) {
-      IntVector slots = readSlots(address);
-      IntVector time = slots.lanewise(LSHR, shift);
-      IntVector code = slots.and(codeMask);
+  private void matchFiveSteps(long address, long end, int element, boolean isClipped) {
+    int shift = tickShift;
+    ShortVector gapMask = fromMemorySegment(SHORTS, MEMORY, getRow(GAP_MASKS, element), ORDER);
+    ShortVector codeMask = fromMemorySegment(SHORTS, MEMORY, getRow(CODE_MASKS, element), ORDER);
+    ShortVector first = fromMemorySegment(SHORTS, MEMORY, getRow(FIRST_TICKS, element), ORDER);
+    ShortVector last = fromMemorySegment(SHORTS, MEMORY, getRow(MAX_CERTAIN_TICKS, element), ORDER);
+    ShortVector code0 = fromMemorySegment(SHORTS, MEMORY, getRow(CODES, element), ORDER);
+    ShortVector code1 = fromMemorySegment(SHORTS, MEMORY, getRow(CODES + 1, element), ORDER);
+    ShortVector code2 = fromMemorySegment(SHORTS, MEMORY, getRow(CODES + 2, element), ORDER);
+    ShortVector code3 = fromMemorySegment(SHORTS, MEMORY, getRow(CODES + 3, element), ORDER);
+    ShortVector code4 = fromMemorySegment(SHORTS, MEMORY, getRow(CODES + 4, element), ORDER);
+    ShortVector start0 = fromMemorySegment(SHORTS, MEMORY, getRow(OLD_STARTS, element), ORDER);
+    ShortVector start1 = fromMemorySegment(SHORTS, MEMORY, getRow(OLD_STARTS + 1, element), ORDER);
+    ShortVector start2 = fromMemorySegment(SHORTS, MEMORY, getRow(OLD_STARTS + 2, element), ORDER);
+    ShortVector start3 = fromMemorySegment(SHORTS, MEMORY, getRow(OLD_STARTS + 3, element), ORDER);
+    ShortVector start4 = fromMemorySegment(SHORTS, MEMORY, getRow(OLD_STARTS + 4, element), ORDER);
+    ShortVector duration1 = ShortVector.broadcast(SHORTS, Short.MAX_VALUE);
+    ShortVector duration2 = duration1;
+    ShortVector duration3 = duration1;
+    ShortVector duration4 = duration1;
+    ShortVector zero = ShortVector.zero(SHORTS);
+    ShortVector ticks = zero;
+    do {
+      ShortVector slots = fromMemorySegment(SHORTS, MEMORY, address, ORDER);
+      // The slot of an event is negative, and any other is its own number of ticks.
+      ticks = ticks.add(slots.and(gapMask).max(slots));
+      ShortVector time = ticks.lanewise(ASHR, shift);
+      ShortVector code = slots.and(codeMask);
       if (isClipped) {
-        VectorMask<Integer> isAfter = time.compare(GT, last);
-        if (isAfter.allTrue()) {
-          break;
-        }
-        code = code.blend(0, time.lt(first).or(isAfter));
+        code = code.blend(zero, time.lt(first).or(time.compare(GT, last)));
         time = time.max(first);
       }
       start0 = start0.blend(time, code.eq(code0));
@@ -222,37 +479,43 @@ final class LaneMatcher {
       duration2 = duration2.min(time.sub(start2));
       duration3 = duration3.min(time.sub(start3));
       duration4 = duration4.min(time.sub(start4));
-    }
-    start0.intoArray(newStarts, 0);
-    writeStep(1, start1, duration1);
-    writeStep(2, start2, duration2);
-    writeStep(3, start3, duration3);
-    writeStep(4, start4, duration4);
+      address += POSITION_BYTES;
+    } while (address != end);
+    ticks.lanewise(ASHR, shift).intoMemorySegment(MEMORY, getRow(END_TICKS, element), ORDER);
+    start0.intoMemorySegment(MEMORY, getRow(NEW_STARTS, element), ORDER);
+    start1.intoMemorySegment(MEMORY, getRow(NEW_STARTS + 1, element), ORDER);
+    duration1.intoMemorySegment(MEMORY, getRow(DURATIONS + 1, element), ORDER);
+    start2.intoMemorySegment(MEMORY, getRow(NEW_STARTS + 2, element), ORDER);
+    duration2.intoMemorySegment(MEMORY, getRow(DURATIONS + 2, element), ORDER);
+    start3.intoMemorySegment(MEMORY, getRow(NEW_STARTS + 3, element), ORDER);
+    duration3.intoMemorySegment(MEMORY, getRow(DURATIONS + 3, element), ORDER);
+    start4.intoMemorySegment(MEMORY, getRow(NEW_STARTS + 4, element), ORDER);
+    duration4.intoMemorySegment(MEMORY, getRow(DURATIONS + 4, element), ORDER);
   }
 
-  private void matchThreeSteps(long address, long end, boolean isClipped) {
-    int shift = codeBits;
-    IntVector codeMask = IntVector.broadcast(INTS, (1 << shift) - 1);
-    IntVector first = readVector(firstOffsets, 0);
-    IntVector last = IntVector.broadcast(INTS, maxOffset);
-    IntVector code0 = IntVector.broadcast(INTS, codes[0]);
-    IntVector code1 = IntVector.broadcast(INTS, codes[1]);
-    IntVector code2 = IntVector.broadcast(INTS, codes[2]);
-    IntVector start0 = readVector(oldStarts, 0);
-    IntVector start1 = readVector(oldStarts, 1);
-    IntVector start2 = readVector(oldStarts, 2);
-    IntVector duration1 = IntVector.broadcast(INTS, Integer.MAX_VALUE);
-    IntVector duration2 = duration1;
-    for (; address < end; address += POSITION_BYTES) {
-      IntVector slots = readSlots(address);
-      IntVector time = slots.lanewise(LSHR, shift);
-      IntVector code = slots.and(codeMask);
+  private void matchThreeSteps(long address, long end, int element, boolean isClipped) {
+    int shift = tickShift;
+    ShortVector gapMask = fromMemorySegment(SHORTS, MEMORY, getRow(GAP_MASKS, element), ORDER);
+    ShortVector codeMask = fromMemorySegment(SHORTS, MEMORY, getRow(CODE_MASKS, element), ORDER);
+    ShortVector first = fromMemorySegment(SHORTS, MEMORY, getRow(FIRST_TICKS, element), ORDER);
+    ShortVector last = fromMemorySegment(SHORTS, MEMORY, getRow(MAX_CERTAIN_TICKS, element), ORDER);
+    ShortVector code0 = fromMemorySegment(SHORTS, MEMORY, getRow(CODES, element), ORDER);
+    ShortVector code1 = fromMemorySegment(SHORTS, MEMORY, getRow(CODES + 1, element), ORDER);
+    ShortVector code2 = fromMemorySegment(SHORTS, MEMORY, getRow(CODES + 2, element), ORDER);
+    ShortVector start0 = fromMemorySegment(SHORTS, MEMORY, getRow(OLD_STARTS, element), ORDER);
+    ShortVector start1 = fromMemorySegment(SHORTS, MEMORY, getRow(OLD_STARTS + 1, element), ORDER);
+    ShortVector start2 = fromMemorySegment(SHORTS, MEMORY, getRow(OLD_STARTS + 2, element), ORDER);
+    ShortVector duration1 = ShortVector.broadcast(SHORTS, Short.MAX_VALUE);
+    ShortVector duration2 = duration1;
+    ShortVector zero = ShortVector.zero(SHORTS);
+    ShortVector ticks = zero;
+    do {
+      ShortVector slots = fromMemorySegment(SHORTS, MEMORY, address, ORDER);
+      ticks = ticks.add(slots.and(gapMask).max(slots));
+      ShortVector time = ticks.lanewise(ASHR, shift);
+      ShortVector code = slots.and(codeMask);
       if (isClipped) {
-        VectorMask<Integer> isAfter = time.compare(GT, last);
-        if (isAfter.allTrue()) {
-          break;
-        }
-        code = code.blend(0, time.lt(first).or(isAfter));
+        code = code.blend(zero, time.lt(first).or(time.compare(GT, last)));
         time = time.max(first);
       }
       start0 = start0.blend(time, code.eq(code0));
@@ -260,56 +523,97 @@ final class LaneMatcher {
       start2 = start2.blend(start1, code.eq(code2));
       duration1 = duration1.min(time.sub(start1));
       duration2 = duration2.min(time.sub(start2));
-    }
-    start0.intoArray(newStarts, 0);
-    writeStep(1, start1, duration1);
-    writeStep(2, start2, duration2);
+      address += POSITION_BYTES;
+    } while (address != end);
+    ticks.lanewise(ASHR, shift).intoMemorySegment(MEMORY, getRow(END_TICKS, element), ORDER);
+    start0.intoMemorySegment(MEMORY, getRow(NEW_STARTS, element), ORDER);
+    start1.intoMemorySegment(MEMORY, getRow(NEW_STARTS + 1, element), ORDER);
+    duration1.intoMemorySegment(MEMORY, getRow(DURATIONS + 1, element), ORDER);
+    start2.intoMemorySegment(MEMORY, getRow(NEW_STARTS + 2, element), ORDER);
+    duration2.intoMemorySegment(MEMORY, getRow(DURATIONS + 2, element), ORDER);
   }
 
-  private void writeStep(int step, IntVector starts, IntVector stepDurations) {
-    starts.intoArray(newStarts, step * LANE_COUNT);
-    stepDurations.intoArray(durations, step * LANE_COUNT);
+  /** Adds the steps that were matched and reached, and returns the elements that are uncertain. */
+  private long updateFlags(int element) {
+    ShortVector zero = ShortVector.zero(SHORTS);
+    ShortVector flags =
+        fromMemorySegment(SHORTS, MEMORY, getRow(FLAGS, element), ORDER)
+            .lanewise(
+                OR,
+                (short) 1,
+                fromMemorySegment(SHORTS, MEMORY, getRow(NEW_STARTS, element), ORDER)
+                    .compare(
+                        NE, fromMemorySegment(SHORTS, MEMORY, getRow(OLD_STARTS, element), ORDER)));
+    ShortVector possibleSteps = zero;
+    int step = 1;
+    do {
+      ShortVector durations =
+          fromMemorySegment(SHORTS, MEMORY, getRow(DURATIONS + step, element), ORDER);
+      flags =
+          flags
+              .lanewise(
+                  OR,
+                  (short) (1 << step),
+                  fromMemorySegment(SHORTS, MEMORY, getRow(NEW_STARTS + step, element), ORDER)
+                      .compare(
+                          NE,
+                          fromMemorySegment(
+                              SHORTS, MEMORY, getRow(OLD_STARTS + step, element), ORDER)))
+              .lanewise(
+                  OR, (short) (1 << REACHED_SHIFT << step), durations.compare(LE, certainWindow));
+      possibleSteps =
+          possibleSteps.lanewise(OR, (short) (1 << step), durations.compare(LE, possibleWindow));
+    } while (++step != stepCount);
+    flags.intoMemorySegment(MEMORY, getRow(FLAGS, element), ORDER);
+    ShortVector nearSteps = possibleSteps.and(flags.lanewise(ASHR, REACHED_SHIFT).not());
+    VectorMask<Short> isNear = nearSteps.compare(NE, zero);
+    ShortVector steps =
+        fromMemorySegment(SHORTS, MEMORY, getRow(UNCERTAIN_STEPS, element), ORDER).or(nearSteps);
+    steps.intoMemorySegment(MEMORY, getRow(UNCERTAIN_STEPS, element), ORDER);
+    fromMemorySegment(SHORTS, MEMORY, getRow(FIRST_UNCERTAIN_TICKS, element), ORDER)
+        .blend(zero, isNear)
+        .intoMemorySegment(MEMORY, getRow(FIRST_UNCERTAIN_TICKS, element), ORDER);
+    fromMemorySegment(SHORTS, MEMORY, getRow(LAST_UNCERTAIN_TICKS, element), ORDER)
+        .blend(fromMemorySegment(SHORTS, MEMORY, getRow(END_TICKS, element), ORDER), isNear)
+        .intoMemorySegment(MEMORY, getRow(LAST_UNCERTAIN_TICKS, element), ORDER);
+    return steps.compare(NE, zero).toLong();
   }
 
-  private void storeResults(long lastSlots, int lane) {
-    IntVector steps = IntVector.zero(INTS);
-    IntVector reached = IntVector.zero(INTS);
-    for (int step = 0; step < stepCount; step++) {
-      IntVector starts = readVector(newStarts, step);
-      steps = steps.lanewise(OR, 1 << step, starts.compare(NE, readVector(oldStarts, step)));
-      reached =
-          reached.lanewise(
-              OR, 1 << REACHED_SHIFT << step, readVector(durations, step).compare(LE, window));
-      if (step < LAST_TIME) {
-        setField(step, lane, starts.add(baseTime));
-      }
-    }
-    // The first step has no durations, and is reached if it is matched.
-    setField(FLAGS, lane, getField(FLAGS, lane).or(steps).or(reached.and(~(1 << REACHED_SHIFT))));
-    raiseField(LAST_TIME, lane, readOffsets(lastSlots).min(maxOffset).add(baseTime));
+  private void storeStates(int element) {
+    int field = 0;
+    do {
+      storeField(field, element, NEW_STARTS + 2 * field, baseTick, NEW_STARTS + 2 * field + 1);
+    } while (++field != startFieldCount);
+    fromMemorySegment(SHORTS, MEMORY, getRow(END_TICKS, element), ORDER)
+        .min(maxPossibleTick)
+        .max(fromMemorySegment(SHORTS, MEMORY, getRow(LAST_TICKS, element), ORDER))
+        .intoMemorySegment(MEMORY, getRow(LAST_TICKS, element), ORDER);
+    storeField(FLAGS_FIELD, element, FLAGS, (short) 0, LAST_TICKS);
   }
 
-  private IntVector getField(int field, int lane) {
-    return IntVector.fromArray(INTS, fields, field * LANE_COUNT + lane);
+  /**
+   * The halves of the field are {@code lowRow} plus {@code lowBase}, and ticks of {@code highRow}.
+   */
+  private void storeField(int field, int element, int lowRow, short lowBase, int highRow) {
+    IntVector low =
+        fromMemorySegment(SHORTS, MEMORY, getRow(lowRow, element), ORDER)
+            .add(lowBase)
+            .reinterpretAsInts();
+    IntVector high =
+        fromMemorySegment(SHORTS, MEMORY, getRow(highRow, element), ORDER)
+            .add(baseTick)
+            .reinterpretAsInts();
+    int index = getField(field, element);
+    low.and(0xffff).or(high.lanewise(LSHL, Short.SIZE)).intoArray(fields, index);
+    low.lanewise(LSHR, Short.SIZE).or(high.and(~0xffff)).intoArray(fields, index + HALF_COUNT);
   }
 
-  private void setField(int field, int lane, IntVector values) {
-    values.intoArray(fields, field * LANE_COUNT + lane);
+  /** Returns the index of the field of the lane at the even {@code element}. */
+  private static int getField(int field, int element) {
+    return field * LANE_COUNT + element / 2;
   }
 
-  private void raiseField(int field, int lane, IntVector values) {
-    setField(field, lane, getField(field, lane).max(values));
-  }
-
-  private IntVector readOffsets(long address) {
-    return readSlots(address).lanewise(LSHR, codeBits);
-  }
-
-  private static IntVector readVector(int[] vectors, int index) {
-    return IntVector.fromArray(INTS, vectors, index * LANE_COUNT);
-  }
-
-  static IntVector readSlots(long address) {
-    return IntVector.fromMemorySegment(INTS, MEMORY, address, ByteOrder.nativeOrder());
+  private long getRow(int row, int element) {
+    return vectors + (long) POSITION_BYTES * row + Short.BYTES * element;
   }
 }

@@ -17,11 +17,17 @@ final class PathCosts {
   /** What a run adds that the start of the range cuts. The end costs twice as much. */
   private static final int CUT_RUN_NANOS = 140;
 
-  /** Nanoseconds of the lane path for a selected run, and for any row of the time range. */
-  private static final int LANE_NANOS = 28;
+  /** What groups add to a selected run. */
+  private static final int GROUPED_RUN_NANOS = 25;
 
-  private static final int GROUPED_LANE_NANOS = 70;
-  private static final double SLOT_NANOS = 1.05;
+  /** Nanoseconds of the lane path for a selected run, and for any row of the time range. */
+  private static final int LANE_NANOS = 18;
+
+  private static final int GROUPED_LANE_NANOS = 50;
+  private static final double SLOT_NANOS = 0.72;
+
+  /** The same for a row if each run has its own lane. */
+  private static final double RUN_SLOT_NANOS = 1.1;
 
   private static final int SAMPLED_RUN_COUNT = 32;
 
@@ -29,7 +35,11 @@ final class PathCosts {
 
   /** Requests the span index if the run path would be cheaper with it. */
   static boolean areLanesCheaper(
-      FunnelQuery query, List<SegmentReader> readers, float selectedShare, SpanIndexes indexes) {
+      FunnelQuery query,
+      List<SegmentReader> readers,
+      boolean needsRunLanes,
+      float selectedShare,
+      SpanIndexes indexes) {
     double laneNanos = 0;
     double runNanos = 0;
     double indexableCount = 0;
@@ -49,10 +59,15 @@ final class PathCosts {
       }
       double runsPerSample = (double) selectedShare * runs.getRunCount() / SAMPLED_RUN_COUNT;
       double runCount = runsPerSample * sampledCount;
-      runNanos += UNINDEXED_RUN_NANOS * runCount + CUT_RUN_NANOS * runsPerSample * cutCount;
+      runNanos +=
+          (UNINDEXED_RUN_NANOS + (query.isGrouped() ? GROUPED_RUN_NANOS : 0)) * runCount
+              + CUT_RUN_NANOS * runsPerSample * cutCount;
       laneNanos +=
           (query.isGrouped() ? GROUPED_LANE_NANOS : LANE_NANOS) * runCount
-              + SLOT_NANOS * runs.getRowCount() * sampledCount / SAMPLED_RUN_COUNT;
+              + (needsRunLanes ? RUN_SLOT_NANOS : SLOT_NANOS)
+                  * runs.getRowCount()
+                  * sampledCount
+                  / SAMPLED_RUN_COUNT;
       indexableCount += ShardIndexes.isSmall(reader) ? 0 : runCount;
       if (runCount > largestCount) {
         largestCount = runCount;

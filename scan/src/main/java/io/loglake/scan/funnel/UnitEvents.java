@@ -68,6 +68,18 @@ final class UnitEvents {
     count += StepMasks.testNonZero(steps);
   }
 
+  /** Keeps the events of the units whose {@code flags} are 1, and removes those with 0. */
+  void retainUnits(int[] flags) {
+    int keptCount = 0;
+    for (int event = 0; event < count; event++) {
+      units[keptCount] = units[event];
+      times[keptCount] = times[event];
+      masks[keptCount] = masks[event];
+      keptCount += flags[units[event]];
+    }
+    count = keptCount;
+  }
+
   /** Raises {@code levels} to those of the events, for a funnel that needs nothing else. */
   void matchLevels(int unitCount, int[] levels) {
     matchEvents(new UnitResults(unitCount, levels, levels, levels, levels, new Object[0]));

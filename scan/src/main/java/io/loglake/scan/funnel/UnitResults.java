@@ -16,4 +16,7 @@ record UnitResults(
     int[] groups,
     int[] levels,
     int[] seenSteps,
-    @Nullable Object[] eventResults) {}
+    @Nullable Object[] eventResults) {
+  static final UnitResults EMPTY =
+      new UnitResults(0, new int[0], new int[0], new int[0], new int[0], new Object[0]);
+}

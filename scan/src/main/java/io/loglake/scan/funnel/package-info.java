@@ -8,7 +8,7 @@
  * UnitResults} to a {@code FunnelOutput}. Two need no index: {@code RunFunnel} bounds each level
  * from bitmaps of whole runs and reads times only where the bounds differ, and {@code RowFunnel}
  * gives every selected row a unit. {@code PostingFunnel} reads the few rows of a selective
- * condition. {@code LaneFunnel} matches 16 units at once, and starts from a {@code ChainIndex} of
+ * condition. {@code LaneFunnel} matches 32 units at once, and starts from a {@code ChainIndex} of
  * the large segments where one exists.
  */
 package io.loglake.scan.funnel;

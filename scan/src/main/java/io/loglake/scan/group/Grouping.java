@@ -208,8 +208,7 @@ public final class Grouping {
     Runs bound = Objects.requireNonNull(boundRuns);
     constantRuns.clear(false);
     constantRuns.ensureCapacity(count + 1);
-    // The code of a constant run is found without its row, whose record would be a cache miss.
-    boolean needsRows = !Iterables.all(dimensions, CodeDimension.class::isInstance);
+    boolean needsRows = needsRows();
     for (int index = 0; index < count; index++) {
       constantRuns.runs[constantRuns.count] = runs[index];
       constantRuns.rows[constantRuns.count] = needsRows ? bound.getStart(runs[index]) : 0;
@@ -221,6 +220,30 @@ public final class Grouping {
       groups[index] = mark | constantRuns.groups[range];
       range += mark - MIXED;
     }
+  }
+
+  /**
+   * Returns the groups of {@code runs[0..count)}, none of which is mixed. The next call overwrites
+   * them.
+   */
+  public int[] findConstantRunGroups(int[] runs, int count) {
+    Runs bound = Objects.requireNonNull(boundRuns);
+    constantRuns.clear(false);
+    constantRuns.ensureCapacity(count + 1);
+    constantRuns.count = count;
+    System.arraycopy(runs, 0, constantRuns.runs, 0, count);
+    if (needsRows()) {
+      for (int index = 0; index < count; index++) {
+        constantRuns.rows[index] = bound.getStart(runs[index]);
+      }
+    }
+    findGroups(constantRuns);
+    return constantRuns.groups;
+  }
+
+  /** The code of a constant run is found without its row, whose record would be a cache miss. */
+  private boolean needsRows() {
+    return !Iterables.all(dimensions, CodeDimension.class::isInstance);
   }
 
   /** Fills in the groups of {@code batch}. Unless it is per row, it must have no mixed run. */
