@@ -59,6 +59,17 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
           "java.lang.String::format*",
           "java.util.stream.AbstractPipeline::evaluate*");
 
+  /**
+   * Four times the defaults. Most methods near those cost more to optimize than that saves in a
+   * node's first minutes; see journal/design/cold-start.md.
+   */
+  private static final List<String> OPTIMIZATION_THRESHOLDS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=20000",
+          "-XX:Tier4MinInvocationThreshold=2400",
+          "-XX:Tier4CompileThreshold=60000",
+          "-XX:Tier4BackEdgeThreshold=160000");
+
   /** A role's claim on memory relative to the others, and how it uses its share. */
   private record Profile(
       int weight,
@@ -182,6 +193,7 @@ public record ResourcePlan(Set<Role> roles, int coreCount, long memoryBytes) {
     if (roles.contains(Role.QUERY)) {
       // Spills to vector registers make the kernels 3% slower than spills to the stack.
       options.add("-XX:-UseFPUForSpilling");
+      options.addAll(OPTIMIZATION_THRESHOLDS);
       options.add("-XX:CompileCommand=quiet");
       NOT_INLINED_METHODS.forEach(
           pattern -> options.add("-XX:CompileCommand=dontinline," + pattern));
