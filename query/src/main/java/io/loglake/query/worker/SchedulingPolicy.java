@@ -1,5 +1,6 @@
 package io.loglake.query.worker;
 
+import io.loglake.core.cost.CostModel;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -307,10 +308,21 @@ final class SchedulingPolicy {
               * (level == Priority.Level.REGULAR
                   ? REGULAR_SIZE_UNIT_NANOS
                   : LIMITED_SIZE_UNIT_NANOS);
-      // The estimate may come from far costlier scans, so it counts for one unit at most.
-      long unitCount = Math.max(usedCpuNanos, Math.min(minCpuNanos, unitNanos)) / unitNanos;
+      long unitCount = Math.max(usedCpuNanos, estimateMinCpuNanos(unitNanos)) / unitNanos;
       int sizeClass = Long.SIZE - (canPass ? Long.numberOfLeadingZeros(unitCount) : 0);
       return new Priority(user, level, orderNanos, sizeClass);
+    }
+
+    /**
+     * The mean may come from far costlier scans, so it counts for one unit at most. A costly plan
+     * has a bound of its own, or the first slices of large tasks would use up the passing share.
+     */
+    private long estimateMinCpuNanos(long unitNanos) {
+      return Math.max(
+          Math.min(minCpuNanos, unitNanos),
+          costClass == CostClass.COSTLY
+              ? (long) (MIN_COST_SHARE * CostModel.HASH_NANOS_PER_ROW * rowCount)
+              : 0);
     }
 
     private void countTask(Priority countedPriority, int count) {

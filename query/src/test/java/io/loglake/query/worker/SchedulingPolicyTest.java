@@ -88,6 +88,24 @@ class SchedulingPolicyTest {
   }
 
   @Test
+  void letsACostlyScanOfFewRowsPassLargeOnesThatHaveNotStarted() {
+    Queue<Runnable> threads = new ArrayDeque<>();
+    SchedulingPolicy policy =
+        new SchedulingPolicy(1, threads::add, threads::add, () -> false, () -> 0, () -> 0);
+    List<Long> order = new ArrayList<>();
+    long deadlineNanos = 0;
+    for (long rowCount : new long[] {80_000_000, 70_000_000, 10_000_000, 100_000}) {
+      SchedulingPolicy.TaskSchedule schedule =
+          policy.openSchedule("user", deadlineNanos++, rowCount, false, CostClass.COSTLY);
+      schedule.getScheduler().submit(schedule.getPriority(), () -> order.add(rowCount));
+    }
+
+    threads.remove().run();
+
+    assertThat(order).containsExactly(80_000_000L, 100_000L, 10_000_000L, 70_000_000L);
+  }
+
+  @Test
   void keepsCostlyQueriesAndMinorUsersOutOfThePassesOfABusyUser() {
     SchedulingPolicy policy =
         new SchedulingPolicy(1, Runnable::run, Runnable::run, () -> false, () -> 0, () -> 0);
