@@ -2,8 +2,11 @@ package io.loglake.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.loglake.cache.block.BlockKey;
+import io.loglake.cache.segment.Segment;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.cache.shard.ShardView;
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
@@ -268,6 +271,36 @@ class ScanServiceTest {
     }
 
     assertThat(userId).isGreaterThan(16);
+  }
+
+  @Test
+  void loadsTheKeysOfAStoredSegmentAfterAFewLookups() throws InterruptedException {
+    appendSeconds(100);
+    List<DataFile> inputs = table.getSnapshot().files();
+    DataFile file = table.writeStoredFile(table.readRows(inputs, SHARD));
+    assertThat(SegmentEncoder.hasSegment(file)).isTrue();
+    table.commitChange(TableChange.Operation.COMPACT, List.of(file), inputs);
+
+    for (long absentUserId = 0; absentUserId < 4; absentUserId++) {
+      countLookupMisses(absentUserId);
+    }
+
+    Segment segment =
+        table
+            .service
+            .getCache()
+            .getTable(table.getSnapshot())
+            .getView(table.getSnapshot(), SHARD)
+            .getFileSets()
+            .getFirst()
+            .getSegments()
+            .getFirst();
+    for (int attempt = 0; !segment.getBlocks().contains(BlockKey.Structure.KEYS); attempt++) {
+      assertThat(attempt).isLessThan(3000);
+      Thread.sleep(10);
+    }
+    assertThat(countLookupMisses(4)).isZero();
+    assertThat(segment.getBlocks().contains(BlockKey.Structure.TIMES)).isFalse();
   }
 
   @Test

@@ -54,6 +54,11 @@ public final class KeySegments {
   /** Loading this many rows of a segment costs about as much as one lookup on its pages. */
   private static final int LOADED_ROWS_PER_MISS = 8192;
 
+  /** The same two figures for the runs and keys of a stored segment. */
+  private static final int MIN_STORED_KEY_MISS_COUNT = 4;
+
+  private static final int STORED_KEY_ROWS_PER_MISS = 131_072;
+
   /** Long enough for the passes of one lookup to share a segment. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -153,18 +158,31 @@ public final class KeySegments {
   }
 
   /**
-   * Brings a segment into memory once reading its pages has cost as much as loading it. A full
-   * cache keeps only the keys of old rows, with which most lookups skip the segment.
+   * Brings a segment into memory once reading its pages has cost as much as loading it. With its
+   * keys alone most lookups skip the segment, so a stored segment gets those first, and a full
+   * cache keeps no more of old rows.
    */
   private static void recordMiss(Segment segment, List<Column> lookupColumns) {
-    boolean keepsOnlyKeys = !segment.isRecent() && !segment.getTable().getBlocks().hasFreeMemory();
-    if (keepsOnlyKeys && KEY_BLOCKS.stream().allMatch(segment.getBlocks()::isQuickToRead)) {
+    boolean hasKeys = KEY_BLOCKS.stream().allMatch(segment.getBlocks()::isQuickToRead);
+    boolean loadsStoredKeys = segment.isStored() && !hasKeys;
+    boolean keepsOnlyKeys =
+        loadsStoredKeys || (!segment.isRecent() && !segment.getTable().getBlocks().hasFreeMemory());
+    if (keepsOnlyKeys && hasKeys) {
       return;
     }
+    long rowCount = segment.getEstimatedRowCount();
+    long minMissCount =
+        loadsStoredKeys
+            ? MIN_STORED_KEY_MISS_COUNT + rowCount / STORED_KEY_ROWS_PER_MISS
+            : MIN_MISS_COUNT + rowCount / LOADED_ROWS_PER_MISS;
     int missCount = segment.getLookupMissCount().incrementAndGet();
-    if (missCount != MIN_MISS_COUNT + segment.getEstimatedRowCount() / LOADED_ROWS_PER_MISS) {
+    // The count is negative while the load runs.
+    if (missCount < minMissCount
+        || !segment.getLookupMissCount().compareAndSet(missCount, Integer.MIN_VALUE)) {
       return;
     }
+    // Behind the loads of a backlog of scans, every lookup would keep reading every file.
+    ReadPriority priority = loadsStoredKeys ? ReadPriority.LOOKUP : ReadPriority.BACKGROUND;
     List<Column> columns = keepsOnlyKeys ? List.of() : lookupColumns;
     List<BlockKey> blockKeys = keepsOnlyKeys ? KEY_BLOCKS : segment.listBlockKeys(columns);
     BlockKey missingKey =
@@ -178,10 +196,10 @@ public final class KeySegments {
             .getLoader()
             .requestBuild(
                 segment,
-                ReadPriority.BACKGROUND,
+                priority,
                 keepsOnlyKeys ? 0 : missCount,
                 builder -> {
-                  builder.loadFromFiles(missingKey, columns, ReadPriority.BACKGROUND);
+                  builder.loadFromFiles(missingKey, columns, priority);
                   blockKeys.stream()
                       .map(
                           blockKey ->
