@@ -355,14 +355,14 @@ public final class SegmentCache implements AutoCloseable {
                     .summaryStatistics()));
   }
 
-  /**
-   * Returns the start of the last day if scans repeatedly read that day and older rows compete for
-   * the rest of the memory, and otherwise {@link Long#MIN_VALUE}.
-   */
-  public long findFirstCachedMillis() {
-    return blocks.hasRecentBlocks() && !blocks.hasFreeMemory()
-        ? clock.millis() - SegmentTable.RECENT_MILLIS
-        : Long.MIN_VALUE;
+  /** Returns the start of the last day, whose blocks in use are protected. */
+  public long getRecentStartMillis() {
+    return clock.millis() - SegmentTable.RECENT_MILLIS;
+  }
+
+  /** Returns whether scans repeatedly read the last day and older rows compete for the rest. */
+  public boolean evictsOldRows() {
+    return blocks.hasRecentBlocks() && !blocks.hasFreeMemory();
   }
 
   /** Returns the total time that scans have spent on getting evicted blocks back. */

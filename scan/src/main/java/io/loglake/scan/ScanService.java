@@ -208,9 +208,14 @@ public class ScanService implements AutoCloseable {
     return cache.measureShardMemoryShares();
   }
 
-  /** See {@link SegmentCache#findFirstCachedMillis}. */
-  public long findFirstCachedMillis() {
-    return cache.findFirstCachedMillis();
+  /** See {@link SegmentCache#getRecentStartMillis}. */
+  public long getRecentStartMillis() {
+    return cache.getRecentStartMillis();
+  }
+
+  /** See {@link SegmentCache#evictsOldRows}. */
+  public boolean evictsOldRows() {
+    return cache.evictsOldRows();
   }
 
   /** Returns the total time that scans have spent on getting evicted blocks back. */

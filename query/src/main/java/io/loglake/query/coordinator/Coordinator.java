@@ -98,7 +98,9 @@ public final class Coordinator implements PlanExecutor {
     scanAdmission = new QueryAdmission(maxQueryCount);
     lookupAdmission = new QueryAdmission(maxQueryCount);
 
-    classifier = new QueryClassifier(services.rows(), localWorker::findFirstCachedMillis);
+    classifier =
+        new QueryClassifier(
+            services.rows(), localWorker::getRecentStartMillis, localWorker::evictsOldRows);
   }
 
   /** Returns the combiner of this node, which shares this coordinator's view of the workers. */

@@ -8,6 +8,8 @@ import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.query.worker.CostClass;
 import io.loglake.scan.task.ScanPredicates;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,27 +27,64 @@ final class QueryClassifier {
   /** Fewer old rows, such as those of a small joined table, load in some milliseconds. */
   private static final long MIN_UNCACHED_ROW_COUNT = 250_000;
 
+  /** For this long after its first scan, the cache of a node says nothing about the workload. */
+  static final Duration COLD_START = Duration.ofSeconds(60);
+
+  /** The weight of one scan in the moving share of the scans that read no old rows. */
+  private static final double SHARE_SAMPLE_WEIGHT = 1.0 / 8;
+
   private final RowEstimator rows;
-  private final LongSupplier firstCachedMillis;
+  private final LongSupplier recentStartMillis;
+  private final BooleanSupplier evictsOldRows;
   private double medianNanosPerRow = CostModel.KERNEL_NANOS_PER_ROW;
+  private double recentScanShare;
+  private long coldStartEndMillis = Long.MIN_VALUE;
 
   /**
-   * @param firstCachedMillis the time before which rows are probably not cached, or {@link
-   *     Long#MIN_VALUE}. The cache of this node stands for those of all nodes.
+   * @param recentStartMillis the start of the last day, before which rows are old
+   * @param evictsOldRows whether old rows are probably not cached. The cache of this node stands
+   *     for those of all nodes.
    */
-  QueryClassifier(RowEstimator rows, LongSupplier firstCachedMillis) {
+  QueryClassifier(
+      RowEstimator rows, LongSupplier recentStartMillis, BooleanSupplier evictsOldRows) {
     this.rows = rows;
-    this.firstCachedMillis = firstCachedMillis;
+    this.recentStartMillis = recentStartMillis;
+    this.evictsOldRows = evictsOldRows;
   }
 
   CostClass classifyScan(PlanNode plan, CatalogSnapshot snapshot) {
     boolean isCostly = recordCost(PlanCost.estimateNanosPerRow(plan, snapshot));
-    long endMillis = firstCachedMillis.getAsLong();
-    if (endMillis != Long.MIN_VALUE
-        && countRowsBefore(endMillis, plan, snapshot) >= MIN_UNCACHED_ROW_COUNT) {
+    long endMillis = recentStartMillis.getAsLong();
+    if (isUncached(() -> countRowsBefore(endMillis, plan, snapshot) >= MIN_UNCACHED_ROW_COUNT)) {
       return CostClass.UNCACHED;
     }
     return isCostly ? CostClass.COSTLY : CostClass.ORDINARY;
+  }
+
+  /**
+   * In a cold start no old row is cached, so scans of them yield at once if most scans read only
+   * the last day. Otherwise they would delay those for as long as the first backlog lasts.
+   */
+  boolean isUncached(BooleanSupplier readsOldRows) {
+    if (!isColdStart()) {
+      return evictsOldRows.getAsBoolean() && readsOldRows.getAsBoolean();
+    }
+    boolean isOld = readsOldRows.getAsBoolean();
+    return (recordRecency(!isOld) || evictsOldRows.getAsBoolean()) && isOld;
+  }
+
+  private synchronized boolean isColdStart() {
+    long startMillis = recentStartMillis.getAsLong();
+    if (coldStartEndMillis == Long.MIN_VALUE) {
+      coldStartEndMillis = startMillis + COLD_START.toMillis();
+    }
+    return startMillis < coldStartEndMillis;
+  }
+
+  /** Counts a scan, and returns whether most of the latest ones read no old rows. */
+  private synchronized boolean recordRecency(boolean isRecent) {
+    recentScanShare += SHARE_SAMPLE_WEIGHT * ((isRecent ? 1 : 0) - recentScanShare);
+    return recentScanShare > 0.5;
   }
 
   /**

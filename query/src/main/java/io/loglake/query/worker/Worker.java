@@ -177,9 +177,14 @@ public final class Worker implements AutoCloseable {
     return request.isLookup() ? driverThreads : requestThreads;
   }
 
-  /** See {@link ScanService#findFirstCachedMillis}. */
-  public long findFirstCachedMillis() {
-    return resources.scans().findFirstCachedMillis();
+  /** See {@link ScanService#getRecentStartMillis}. */
+  public long getRecentStartMillis() {
+    return resources.scans().getRecentStartMillis();
+  }
+
+  /** See {@link ScanService#evictsOldRows}. */
+  public boolean evictsOldRows() {
+    return resources.scans().evictsOldRows();
   }
 
   /** Returns the number of tasks, other than lookups, since the start of this node. */
