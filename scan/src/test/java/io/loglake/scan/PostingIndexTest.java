@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Covers what the other differential tests lack: distant postings and infrequent step codes. */
+/** Covers distant postings and infrequent step codes, before and after the index is built. */
 class PostingIndexTest {
   private static final int KIND_COUNT = 40;
   private static final int USER_COUNT = 1500;
@@ -70,8 +70,10 @@ class PostingIndexTest {
             .isEqualTo(TestTable.countRows(TestTable.executeGeneric(plan, rows)));
         postingCount += context.getCount(Counter.PATH_FUNNEL_POSTINGS) > 0 ? 1 : 0;
       }
+      assertThat(table.meters.get("loglake.cache.index.bytes").gauge().value()).isPositive();
     }
-    assertThat(postingCount).isGreaterThan(60);
+    // The first funnel starts with an empty dictionary, in which no value is selective.
+    assertThat(postingCount).isEqualTo(79);
   }
 
   private PlanNode createPlan() {
@@ -106,7 +108,11 @@ class PostingIndexTest {
       for (int row = 0; row < 30; row++, time += random.nextInt(10_000)) {
         long kind = hasOneKind ? user % KIND_COUNT : random.nextLong(KIND_COUNT);
         long item =
-            hasRareItem && random.nextBoolean() ? rareItem : random.nextLong(RARE_ITEM_COUNT, 100);
+            hasOneKind
+                ? RARE_ITEM_COUNT + user % 50
+                : hasRareItem && random.nextBoolean()
+                    ? rareItem
+                    : random.nextLong(RARE_ITEM_COUNT, 100);
         rows.add(Arrays.asList(user, time, kind, item, 0L, (long) rows.size(), 0L));
       }
     }

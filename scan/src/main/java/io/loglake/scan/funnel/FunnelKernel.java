@@ -115,7 +115,8 @@ final class FunnelKernel implements Kernel<List<Batch>> {
   }
 
   private ShardFunnel bindSplit(Split split, MemoryAccount memory) {
-    if (postingBinder != null && postingBinder.tryBind(split) instanceof PostingFunnel funnel) {
+    if (postingBinder != null
+        && postingBinder.tryBind(split, memory) instanceof PostingFunnel funnel) {
       return funnel;
     }
     if (laneBinder != null && laneBinder.tryBind(split) instanceof LaneFunnel funnel) {

@@ -3,18 +3,27 @@ package io.loglake.scan.funnel;
 import static io.loglake.core.ShortLists.allMatch;
 import static io.loglake.core.ShortLists.sumLongs;
 
+import io.loglake.cache.column.Runs;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.Column;
+import io.loglake.engine.memory.MemoryAccount;
 import io.loglake.engine.memory.QueryContext.Counter;
+import io.loglake.scan.filter.Bitmaps;
+import io.loglake.scan.filter.CodeSearch;
 import io.loglake.scan.filter.Condition;
 import io.loglake.scan.task.ScanTask;
 import io.loglake.scan.task.Split;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which shards of a funnel a {@link PostingIndex} serves, and binds them. */
+/**
+ * Decides which shards of a funnel the posting path serves, and binds them. A segment without a
+ * {@link PostingIndex} is searched for the rows of the condition.
+ */
 final class PostingBinder {
   /** A condition that lists more than one of this many values of its column is not selective. */
   private static final int MIN_CODES_PER_VALUE = 32;
@@ -24,6 +33,9 @@ final class PostingBinder {
   /** With more postings, the other paths cost less. */
   private static final int MIN_ROWS_PER_POSTING = 10;
 
+  /** So many matches of one segment do not show that the condition is frequent. */
+  private static final int MIN_FREQUENT_ROW_COUNT = 2048;
+
   private final ScanTask task;
   private final FunnelQuery query;
   private final PostingScan scan;
@@ -31,7 +43,7 @@ final class PostingBinder {
   private final Column stepColumn;
   private final PostingIndex.Type type;
 
-  /** Whether the other conditions, the groups or the steps have ruled out an earlier shard. */
+  /** Whether the conditions, the groups or the steps have ruled out an earlier shard. */
   private boolean isUnsuitable;
 
   private long[] flagsByCode = new long[0];
@@ -94,60 +106,95 @@ final class PostingBinder {
   }
 
   /** Returns null if another path must compute {@code split}. */
-  @Nullable PostingFunnel tryBind(Split split) {
-    List<SegmentReader> readers = split.getSegments();
-    if (isUnsuitable || readers.isEmpty() || !ShardIndexes.requestAll(readers, type)) {
+  @Nullable PostingFunnel tryBind(Split split, MemoryAccount memory) {
+    if (isUnsuitable || split.getSegments().isEmpty() || !variesWithinRuns(split.getSegments())) {
       return null;
     }
+    PostingFunnel funnel = tryBindSegments(split, memory);
+    isUnsuitable = funnel == null;
+    if (funnel != null) {
+      task.context.addCount(
+          Counter.ROWS_SCANNED,
+          sumLongs(split.getSegments(), reader -> reader.getRuns().getRowCount()));
+      task.context.addCount(Counter.PATH_FUNNEL_POSTINGS, 1);
+    }
+    return funnel;
+  }
+
+  /** The run path needs only a small run index for a column that is constant in most runs. */
+  private boolean variesWithinRuns(List<SegmentReader> readers) {
+    SegmentReader largest =
+        Collections.max(readers, Comparator.comparingLong(SegmentReader::getEstimatedRowCount));
+    return largest.hasBlock(type)
+        || (CodedRows.tryOpen(largest, type.conditionFieldId()) instanceof CodedRows values
+            && 2L * values.column().getEntryCount() > values.runs().getRowCount());
+  }
+
+  private @Nullable PostingFunnel tryBindSegments(Split split, MemoryAccount memory) {
     List<Condition> others = new ArrayList<>(query.otherConditions);
     others.remove(condition);
-    List<CodedRows> rows = new ArrayList<>();
-    for (SegmentReader reader : readers) {
-      if (!(CodedRows.tryOpen(reader, stepColumn.fieldId()) instanceof CodedRows coded)
-          || (query.selectsNullTimes && coded.runs().getTimes().minMillis() == Long.MIN_VALUE)) {
-        return null;
-      }
-      rows.add(coded);
-    }
-    // The builds and loads may have added codes.
-    if (!(SelectedRuns.trySelect(task, query, split, others) instanceof SelectedRuns selected
-        && condition.findCodeRanges() instanceof int[] ranges
-        && tryUpdateFlags())) {
-      isUnsuitable = true;
+    if (!(SelectedRuns.trySelect(task, query, split, others) instanceof SelectedRuns selected)) {
       return null;
     }
-    List<PostingFunnel.Cursor> cursors = new ArrayList<>();
-    for (int position = readers.size() - 1; position >= 0; position--) {
-      SegmentReader reader = readers.get(position);
-      PostingIndex index = new PostingIndex(reader.getIndex(type));
-      PostingFunnel.Segment segment =
-          new PostingFunnel.Segment(
-              reader, index, rows.get(position), selected.bitmaps().get(reader), flagsByCode);
-      for (int range = 0; range < ranges.length; range += 2) {
-        for (int code = ranges[range]; code < ranges[range + 1]; code++) {
-          if (index.getListStart(code) < index.getListStart(code + 1)) {
-            cursors.add(new PostingFunnel.Cursor(segment, code));
-          }
+    List<PostingCursor> cursors = new ArrayList<>();
+    for (SegmentReader reader : split.getSegments().reversed()) {
+      task.checkCanceled();
+      if (!(CodedRows.tryOpen(reader, stepColumn.fieldId()) instanceof CodedRows rows)
+          || (query.selectsNullTimes && rows.runs().getTimes().minMillis() == Long.MIN_VALUE)
+          || !tryAddCursors(
+              new PostingFunnel.Segment(reader, rows, selected.bitmaps().get(reader)),
+              cursors,
+              memory)) {
+        return null;
+      }
+    }
+    return new PostingFunnel(split.getOrdinals(), cursors, flagsByCode, scan);
+  }
+
+  private boolean tryAddCursors(
+      PostingFunnel.Segment segment, List<PostingCursor> cursors, MemoryAccount memory) {
+    Runs runs = segment.rows().runs();
+    int maxCount = MIN_FREQUENT_ROW_COUNT + runs.getRowCount() / MIN_ROWS_PER_POSTING;
+    PostingIndex index = PostingIndex.requestIndex(segment.reader(), type);
+    // Opening the segment may have added codes.
+    if (!tryUpdateFlags()) {
+      return false;
+    }
+    if (index == null) {
+      if (!(CodedRows.tryOpen(segment.reader(), type.conditionFieldId()) instanceof CodedRows values
+          && CodeSearch.findRows(condition, values.column(), runs, task.getTimes())
+              instanceof long[] matches)) {
+        return false;
+      }
+      int count = Bitmaps.countBits(matches);
+      if (count > 0 && count <= maxCount) {
+        memory.reserve((long) Integer.BYTES * count);
+        cursors.add(new PostingCursor.Listed(segment, matches, count));
+      }
+      return count <= maxCount;
+    }
+    if (!(condition.findCodeRanges() instanceof int[] ranges)) {
+      return false;
+    }
+    int count = 0;
+    for (int range = 0; range < ranges.length; range += 2) {
+      for (int code = ranges[range]; code < ranges[range + 1]; code++) {
+        if (index.getListStart(code) < index.getListStart(code + 1)) {
+          cursors.add(new PostingCursor.Indexed(segment, index, code, flagsByCode));
+          count += cursors.getLast().countRemaining();
         }
       }
     }
-    PostingFunnel funnel = new PostingFunnel(split.getOrdinals(), cursors, flagsByCode, scan);
-    long rowCount = sumLongs(readers, reader -> reader.getRuns().getRowCount());
-    if (funnel.getSelectedCount() * MIN_ROWS_PER_POSTING > rowCount) {
-      return null;
-    }
-    task.context.addCount(Counter.ROWS_SCANNED, rowCount);
-    task.context.addCount(Counter.PATH_FUNNEL_POSTINGS, 1);
-    return funnel;
+    return count <= maxCount;
   }
 
   /**
    * Extends {@link #flagsByCode} to all codes so far, unless the matching ones cannot be listed.
    */
   private boolean tryUpdateFlags() {
-    int codeCount = Math.min(getCodeLimit(task, stepColumn), PostingIndex.MAX_CODE_COUNT);
-    if (flagsByCode.length == codeCount) {
-      return true;
+    int codeCount = getCodeLimit(task, stepColumn);
+    if (flagsByCode.length == codeCount || codeCount > PostingIndex.MAX_CODE_COUNT) {
+      return flagsByCode.length == codeCount;
     }
     long[] flags = new long[codeCount];
     Arrays.fill(flags, PostingFunnel.SELECTED | Integer.toUnsignedLong(query.getAllSteps()));

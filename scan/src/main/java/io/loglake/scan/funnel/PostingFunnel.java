@@ -19,42 +19,28 @@ final class PostingFunnel implements ShardFunnel {
   final KeyOrdinals ordinals;
 
   /** Oldest segment first. */
-  final List<Cursor> cursors;
+  final List<PostingCursor> cursors;
 
   final long[] flagsByCode;
 
   private final PostingScan scan;
 
-  /** What the lists of one segment share. */
-  static final class Segment {
-    final SegmentReader reader;
-    final PostingIndex index;
-    final CodedRows rows;
-    final RunBoundaries boundaries;
-    final long runOrdinals;
-
-    /** The runs that pass the other conditions, or null for all. */
-    final long @Nullable [] selectedRuns;
-
-    /** As {@link #flagsByCode}, by class. */
-    final long[] flagsByClass = new long[PostingIndex.CLASS_MASK + 1];
-
-    Segment(
-        SegmentReader reader,
-        PostingIndex index,
-        CodedRows rows,
-        long @Nullable [] selectedRuns,
-        long[] flagsByCode) {
-      this.reader = reader;
-      this.index = index;
-      this.rows = rows;
-      this.selectedRuns = selectedRuns;
-      boundaries = new RunBoundaries(reader);
-      runOrdinals = reader.getKeyOrdinals().getRunOrdinals(reader);
-      for (int stepClass = 0; stepClass < PostingIndex.OTHER_CLASS; stepClass++) {
-        flagsByClass[stepClass] = flagsByCode[index.getStepCode(stepClass)];
-      }
-      flagsByClass[PostingIndex.OTHER_CLASS] = SELECTED | UNKNOWN;
+  /**
+   * @param selectedRuns the runs that pass the other conditions, or null for all
+   */
+  record Segment(
+      SegmentReader reader,
+      CodedRows rows,
+      RunBoundaries boundaries,
+      long runOrdinals,
+      long @Nullable [] selectedRuns) {
+    Segment(SegmentReader reader, CodedRows rows, long @Nullable [] selectedRuns) {
+      this(
+          reader,
+          rows,
+          new RunBoundaries(reader),
+          reader.getKeyOrdinals().getRunOrdinals(reader),
+          selectedRuns);
     }
 
     int findFirstRow(int part) {
@@ -62,23 +48,8 @@ final class PostingFunnel implements ShardFunnel {
     }
   }
 
-  /** The postings of one code in one segment that no part has read yet. */
-  static final class Cursor {
-    final Segment segment;
-    final int end;
-    int next;
-
-    /** The row from which the distance of the posting {@link #next} counts. */
-    int row;
-
-    Cursor(Segment segment, int code) {
-      this.segment = segment;
-      next = segment.index.getListStart(code);
-      end = segment.index.getListStart(code + 1);
-    }
-  }
-
-  PostingFunnel(KeyOrdinals ordinals, List<Cursor> cursors, long[] flagsByCode, PostingScan scan) {
+  PostingFunnel(
+      KeyOrdinals ordinals, List<PostingCursor> cursors, long[] flagsByCode, PostingScan scan) {
     this.ordinals = ordinals;
     this.cursors = cursors;
     this.flagsByCode = flagsByCode;
@@ -87,7 +58,7 @@ final class PostingFunnel implements ShardFunnel {
 
   @Override
   public long getSelectedCount() {
-    return sumLongs(cursors, cursor -> cursor.end - cursor.next);
+    return sumLongs(cursors, PostingCursor::countRemaining);
   }
 
   @Override

@@ -5,8 +5,10 @@ import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.column.FixedColumn;
 import io.loglake.cache.column.Runs;
 import io.loglake.cache.segment.IndexType;
+import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.cost.IndexEstimate;
+import io.loglake.scan.filter.IndexBuilds;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
@@ -33,9 +35,9 @@ final class PostingIndex {
   static final int OTHER_CLASS = SKIP_CLASS - 1;
 
   private static final int MAX_DISTANCE = (1 << DISTANCE_BITS) - 1;
-  private static final int FIRST_CLASS_HEADER = 2;
+  private static final int FIRST_CLASS_HEADER = 1;
   private static final int SAMPLE_ROWS = 1 << 15;
-  private static final IndexEstimate ESTIMATE = new IndexEstimate(0.5, 8, 1.9);
+  private static final IndexEstimate ESTIMATE = new IndexEstimate(0.25, 8, 1.9);
 
   private final Block block;
   private final int listCount;
@@ -55,22 +57,32 @@ final class PostingIndex {
 
     @Override
     public Block buildBlock(SegmentReader reader) {
-      Block block = null;
-      // The run index serves a column that is constant in most runs, where it takes far less.
-      if (CodedRows.tryOpen(reader, conditionFieldId) instanceof CodedRows values
-          && variesWithinRuns(values, ShardIndexes.isSmall(reader))
-          && CodedRows.tryOpen(reader, stepFieldId) instanceof CodedRows rows) {
-        block = tryBuild(rows, values.column());
-      }
-      return block != null ? block : ShardIndexes.createUnusableBlock();
+      Block block =
+          CodedRows.tryOpen(reader, conditionFieldId) instanceof CodedRows values
+                  && CodedRows.tryOpen(reader, stepFieldId) instanceof CodedRows rows
+              ? tryBuild(rows, values.column())
+              : null;
+      return block != null ? block : Block.create(new long[0]);
     }
   }
 
-  PostingIndex(Block block) {
+  private PostingIndex(Block block) {
     this.block = block;
-    listCount = (int) block.getHeader(1);
+    listCount = (int) block.getHeader(0);
     listStarts = block.getSection(0);
     postings = block.getSection(1);
+  }
+
+  /** Returns null if the segment does not have the index yet, or cannot have it. */
+  static @Nullable PostingIndex requestIndex(SegmentReader reader, Type type) {
+    // A smaller segment is merged before a build is amortized.
+    return reader.getEstimatedRowCount()
+                >= Math.min(
+                    SegmentLoader.SMALL_SEGMENT_ROWS, reader.getTable().getSegmentRows() / 8)
+            && IndexBuilds.requestIndex(reader, type) instanceof Block block
+            && block.getSizeBytes() > 0
+        ? new PostingIndex(block)
+        : null;
   }
 
   /** Returns the index of the first posting of {@code code}, where those of the code before end. */
@@ -85,16 +97,6 @@ final class PostingIndex {
   /** {@code stepClass} must be below {@link #OTHER_CLASS}. */
   int getStepCode(int stepClass) {
     return (int) block.getHeader(FIRST_CLASS_HEADER + stepClass);
-  }
-
-  /**
-   * The runs of a small segment may be too short to tell, and the large segments need its index.
-   */
-  private static boolean variesWithinRuns(CodedRows values, boolean isSmall) {
-    Runs runs = values.runs();
-    return isSmall
-        ? values.column().getEntryCount() > 0 || runs.getRowCount() < 2L * runs.getRunCount()
-        : 2L * values.column().getEntryCount() > runs.getRowCount();
   }
 
   private static @Nullable Block tryBuild(CodedRows rows, FixedColumn values) {
@@ -121,8 +123,7 @@ final class PostingIndex {
     Arrays.parallelPrefix(starts, Integer::sum);
 
     long[] header = new long[FIRST_CLASS_HEADER + OTHER_CLASS];
-    header[0] = 1;
-    header[1] = listCount;
+    header[0] = listCount;
     byte[] classByStepCode = new byte[stepCodeLimit];
     Arrays.fill(classByStepCode, (byte) OTHER_CLASS);
     int[] frequentCodes = listFrequentCodes(rows, stepCodeLimit);

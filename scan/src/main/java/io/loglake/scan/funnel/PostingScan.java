@@ -57,7 +57,7 @@ final class PostingScan {
     }
     for (int position = 0; position < cursorEnds.length; position++) {
       addEvents(
-          funnel.cursors.get(position).segment.rows,
+          funnel.cursors.get(position).segment.rows(),
           position == 0 ? 0 : cursorEnds[position - 1],
           cursorEnds[position]);
     }
@@ -79,59 +79,29 @@ final class PostingScan {
     return rowCount;
   }
 
-  private void readPostings(PostingFunnel funnel, PostingFunnel.Cursor cursor, int endPart) {
+  private void readPostings(PostingFunnel funnel, PostingCursor cursor, int endPart) {
     FunnelQuery query = context.getQuery();
     PostingFunnel.Segment segment = cursor.segment;
-    TimeRange times = segment.rows.runs().getTimes();
+    TimeRange times = segment.rows().runs().getTimes();
     int endRow = segment.findFirstRow(endPart);
-    for (int count; (count = decodeBatch(cursor, endRow)) > 0; ) {
+    for (int count; (count = cursor.readRows(endRow, batchRows, batchFlags)) > 0; ) {
       context.checkCanceled();
       for (int position = 0; position < count; position++) {
-        batch.runs[position] = segment.boundaries.findRun(batchRows[position]);
+        batch.runs[position] = segment.boundaries().findRun(batchRows[position]);
       }
       if (times.minMillis() < query.minTime || times.maxMillis() > query.maxTime) {
-        count = restrictTimes(segment.rows, count);
+        count = restrictTimes(segment.rows(), count);
       }
-      readUnknownFlags(segment.rows, count, funnel.flagsByCode);
-      count = retainSelectedRows(segment.selectedRuns, count);
+      readUnknownFlags(segment.rows(), count, funnel.flagsByCode);
+      count = retainSelectedRows(segment.selectedRuns(), count);
       if (count > 0) {
         if (query.isGrouped()) {
-          query.bindGroupings(funnel.ordinals, segment.reader);
+          query.bindGroupings(funnel.ordinals, segment.reader());
         }
-        batch.findUnits(segment.runOrdinals, count);
+        batch.findUnits(segment.runOrdinals(), count);
         addStepRows(count);
       }
     }
-  }
-
-  /**
-   * Advances {@code cursor} toward {@code endRow}, and returns the number of rows that their class
-   * may select, which is 0 only at the end.
-   */
-  private int decodeBatch(PostingFunnel.Cursor cursor, int endRow) {
-    PostingIndex index = cursor.segment.index;
-    long[] flagsByClass = cursor.segment.flagsByClass;
-    int next = cursor.next;
-    int row = cursor.row;
-    int count = 0;
-    for (; next < cursor.end && count < RunUnits.MAX_COUNT; next++) {
-      int posting = index.getPosting(next);
-      int stepClass = posting & PostingIndex.CLASS_MASK;
-      int isSkip = StepMasks.testLess(PostingIndex.OTHER_CLASS, stepClass);
-      int nextRow =
-          row + (posting >>> PostingIndex.CLASS_BITS << (PostingIndex.DISTANCE_BITS & -isSkip));
-      if (nextRow >= endRow) {
-        break;
-      }
-      row = nextRow;
-      long flags = flagsByClass[stepClass];
-      batchRows[count] = row;
-      batchFlags[count] = flags;
-      count += (int) (flags >>> Integer.SIZE) & 1;
-    }
-    cursor.next = next;
-    cursor.row = row;
-    return count;
   }
 
   /**
