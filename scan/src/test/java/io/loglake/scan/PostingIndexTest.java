@@ -72,8 +72,7 @@ class PostingIndexTest {
       }
       assertThat(table.meters.get("loglake.cache.index.bytes").gauge().value()).isPositive();
     }
-    // The first funnel starts with an empty dictionary, in which no value is selective.
-    assertThat(postingCount).isEqualTo(79);
+    assertThat(postingCount).isEqualTo(80);
   }
 
   private PlanNode createPlan() {

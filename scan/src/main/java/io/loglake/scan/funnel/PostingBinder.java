@@ -95,7 +95,8 @@ final class PostingBinder {
       return false;
     }
     int codeCount = getCodeLimit(task, condition.getColumns().getFirst());
-    return codeCount >= MIN_CODES_PER_VALUE * condition.getValues().size()
+    // Before the first load, the matches of each segment decide alone.
+    return (codeCount <= 1 || codeCount >= MIN_CODES_PER_VALUE * condition.getValues().size())
         && codeCount <= PostingIndex.MAX_CODE_COUNT
         && condition.findCodeRanges() instanceof int[] ranges
         && (ranges.length == 0 || ranges[0] > 0);
