@@ -37,7 +37,7 @@ final class PostingIndex {
   private static final int MAX_DISTANCE = (1 << DISTANCE_BITS) - 1;
   private static final int FIRST_CLASS_HEADER = 1;
   private static final int SAMPLE_ROWS = 1 << 15;
-  private static final IndexEstimate ESTIMATE = new IndexEstimate(0.25, 8, 1.9);
+  private static final IndexEstimate ESTIMATE = new IndexEstimate(0.33, 8, 1.9);
 
   private final Block block;
   private final int listCount;
