@@ -249,6 +249,7 @@ public final class SegmentCache implements AutoCloseable {
     columnHeapLimit.dropExcessColumns(tables.values());
     for (TableCache table : tables.values()) {
       table.expireCompactions();
+      table.updateSnapshotLag();
       table.getColumnUsage().updateRareColumns(clock.millis());
       for (ShardCache shard : table.getShards().values()) {
         if (shard.tryStartMaintenance()) {

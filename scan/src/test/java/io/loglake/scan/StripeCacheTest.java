@@ -18,6 +18,7 @@ import io.loglake.core.vector.Vectors;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.scan.Plans.Measure;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -104,6 +105,19 @@ class StripeCacheTest {
         .containsExactlyInAnyOrder((long) rowCount, (long) rowCount, 1L);
     assertThat(getView(2).getFileSets()).map(FileSet::getEstimatedRowCount).containsExactly(100L);
     assertThat(countRows(1)).isEqualTo(2L * rowCount);
+  }
+
+  @Test
+  void dropsTheInputsOfMergesOnceQueriesReadNewerSnapshots() {
+    for (int second = 0; second < 100; second++) {
+      table.appendRows(createRows(1, 10));
+      assertThat(countRows(1)).isEqualTo(10L * (second + 1));
+      table.runMaintenance();
+      table.advanceClock(Duration.ofSeconds(1));
+    }
+
+    // Each second leaves the two inputs of a merge, for 2.5 s.
+    assertThat(table.service.getCache().getTable(table.getSnapshot()).listSegments()).hasSize(7);
   }
 
   @Test

@@ -43,6 +43,9 @@ public final class FileSet {
   /** Whether maintenance has built in this set the indexes that scans read in other shards. */
   volatile boolean hasPrefetchedIndexes;
 
+  /** Whether a published set has the rows of this one and of others. */
+  volatile boolean isMerged;
+
   volatile long lastUseMillis;
 
   /** The indexes of each file; empty until a search has opened the files. */

@@ -35,6 +35,9 @@ public final class ShardCache {
   /** How long a file set outlives its last view, for queries on slightly older snapshots. */
   private static final long RETIREMENT_MILLIS = 20_000;
 
+  /** The same beyond the {@link SnapshotLag}, for the many sets that merges in memory replace. */
+  private static final long MERGED_RETIREMENT_MILLIS = 2500;
+
   /** How long a shard that this node does not own counts as active after a query. */
   private static final long ACTIVE_MILLIS = 10_000;
 
@@ -313,6 +316,12 @@ public final class ShardCache {
   /** Drops the views and file sets that are out of use, except the newest view. */
   public void dropUnusedSets() {
     long cutoffMillis = table.getClock().millis() - RETIREMENT_MILLIS;
+    long mergedCutoffMillis =
+        Math.max(
+            cutoffMillis,
+            table.getClock().millis()
+                - MERGED_RETIREMENT_MILLIS
+                - table.snapshotLag.getLagMillis());
     List<FileSet> unused;
     synchronized (this) {
       long newestVersion = views.keySet().stream().mapToLong(ViewKey::version).max().orElse(0);
@@ -325,7 +334,9 @@ public final class ShardCache {
                       && entry.getValue().getLastUseMillis()
                           < cutoffMillis + RETIREMENT_MILLIS / 2);
       unused =
-          setsByPaths.values().stream().filter(set -> set.lastUseMillis < cutoffMillis).toList();
+          setsByPaths.values().stream()
+              .filter(set -> set.lastUseMillis < (set.isMerged ? mergedCutoffMillis : cutoffMillis))
+              .toList();
     }
     dropSets(unused);
   }

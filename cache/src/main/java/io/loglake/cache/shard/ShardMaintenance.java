@@ -527,5 +527,6 @@ public final class ShardMaintenance {
     }
     buildIndexesInUse(inputs, merged);
     publishWarmSets(List.of(merged), () -> List.of(merged));
+    inputs.forEach(set -> set.isMerged = true);
   }
 }

@@ -35,6 +35,7 @@ public final class TableCache extends SegmentTable {
 
   private static final Duration STALENESS_CHECK_INTERVAL = Duration.ofMinutes(10);
 
+  final SnapshotLag snapshotLag = new SnapshotLag();
   final KeySegments keySegments;
   final ValueSegments valueSegments;
   private final Semaphore largeBuildPermits;
@@ -103,6 +104,7 @@ public final class TableCache extends SegmentTable {
     }
     ShardCache shardCache = getShard(shard);
     shardCache.setLastQueryMillis(clock.millis());
+    snapshotLag.recordQuery(snapshot.getVersion());
     return shardCache.getView(snapshot, true);
   }
 
@@ -267,6 +269,11 @@ public final class TableCache extends SegmentTable {
     return compactions.reversed().stream()
         .takeWhile(compaction -> compaction.arrivalMillis < cutoffMillis)
         .anyMatch(compaction -> compaction.change.addedFiles().contains(file));
+  }
+
+  /** Is called about once a second. */
+  public void updateSnapshotLag() {
+    snapshotLag.updateLag(getLatest().getVersion(), clock.millis());
   }
 
   public void expireCompactions() {
