@@ -1,9 +1,7 @@
 package io.loglake.cache.block;
 
 import java.nio.ByteOrder;
-import java.util.stream.IntStream;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -16,33 +14,7 @@ public final class IntRanges {
 
   private static final VectorSpecies<Integer> INTS = CodeMatcher.BYTES.withLanes(int.class);
 
-  private static final int[] LANE_INDEXES = IntStream.range(0, INTS.length()).toArray();
-
   private IntRanges() {}
-
-  /** Replaces each of {@code values[0..count)} by {@code factor} times the sum up to it. */
-  public static void sumPrefixes(int[] values, int count, int factor) {
-    IntVector lanes = IntVector.fromArray(INTS, LANE_INDEXES, 0);
-    IntVector lastLane = IntVector.broadcast(INTS, INTS.length() - 1);
-    IntVector carry = IntVector.zero(INTS);
-    for (int index = 0; index < count; index += INTS.length()) {
-      IntVector sums = IntVector.fromArray(INTS, values, index).mul(factor);
-      sums = addLowerLanes(addLowerLanes(sums, lanes, 1), lanes, 2);
-      sums = addLowerLanes(addLowerLanes(sums, lanes, 4), lanes, 8);
-      sums.add(carry).intoArray(values, index);
-      carry = carry.add(lastLane.selectFrom(sums));
-    }
-  }
-
-  /** Adds to each lane the one {@code distance} lanes below it, if there is one. */
-  private static IntVector addLowerLanes(IntVector values, IntVector lanes, int distance) {
-    IntVector sources = lanes.sub(distance);
-    return values.add(
-        sources
-            .and(INTS.length() - 1)
-            .selectFrom(values)
-            .and(sources.lanewise(VectorOperators.ASHR, 31).not()));
-  }
 
   /**
    * Sets the elements from each of {@code count} {@code starts} to the next to that range's value.

@@ -62,14 +62,6 @@ class SliceInput {
     unpackInts(skipPacked(count, bits), bits, count, target, targetIndex);
   }
 
-  /** As {@link IntRanges#sumPrefixes}. */
-  void sumPrefixes(int[] values, int count, int factor) {
-    for (int index = 0, sum = 0; index < count; index++) {
-      sum += factor * values[index];
-      values[index] = sum;
-    }
-  }
-
   /** As {@link #readInts}, or for a {@code width} of 2 the halves of integers of 0 or 64 bits. */
   final void readIntegers(int count, int width, int[] target) {
     int bits = source.readByte();

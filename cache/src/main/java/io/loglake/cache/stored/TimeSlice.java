@@ -38,6 +38,14 @@ final class TimeSlice {
     for (int start = 0; start < rowCount; start += GROUP_ROWS) {
       input.readInts(Math.min(GROUP_ROWS, rowCount - start), sums, start);
     }
-    input.sumPrefixes(sums, rowCount, divisor);
+    sumPrefixes(sums, rowCount, divisor);
+  }
+
+  /** Replaces each of {@code values[0..count)} by {@code factor} times the sum up to it. */
+  private static void sumPrefixes(int[] values, int count, int factor) {
+    for (int index = 0, sum = 0; index < count; index++) {
+      sum += factor * values[index];
+      values[index] = sum;
+    }
   }
 }

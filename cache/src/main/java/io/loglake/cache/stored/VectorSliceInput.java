@@ -1,6 +1,5 @@
 package io.loglake.cache.stored;
 
-import io.loglake.cache.block.IntRanges;
 import io.loglake.cache.block.NativeArray;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.block.PackedArray;
@@ -27,11 +26,6 @@ final class VectorSliceInput extends SliceInput implements AutoCloseable {
   @Override
   void unpackInts(int start, int bits, int count, int[] target, int targetIndex) {
     new PackedArray(origin + start, bits).unpackElements(0, count, target, targetIndex);
-  }
-
-  @Override
-  void sumPrefixes(int[] values, int count, int factor) {
-    IntRanges.sumPrefixes(values, count, factor);
   }
 
   @Override
