@@ -3,6 +3,7 @@ package io.loglake.cache.block;
 import io.loglake.cache.block.BlockGroup.Retention;
 import io.loglake.cache.block.CacheEntries.WorkingSet;
 import io.loglake.cache.block.EvictionPolicy.Rank;
+import io.loglake.cache.block.EvictionPolicy.TierPlan;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -93,7 +94,7 @@ public final class BlockCache implements AutoCloseable {
   private volatile boolean hasRecentSharedScan;
 
   /** The result of the last {@link EvictionPolicy#planTiers plan}. */
-  private volatile double marginalValue;
+  private volatile TierPlan plan = new TierPlan(0, 0);
 
   /** About the size of the blocks in memory that no recent query has requested. */
   private volatile long idleBytes;
@@ -188,6 +189,9 @@ public final class BlockCache implements AutoCloseable {
           CacheEntry entry = addEntry(group, key, block.getSizeBytes());
           entry.rebuildNanos = rebuildNanos;
           entry.addScore(score);
+          // A rare column is evicted first, so it would be gone before the next plan.
+          entry.isPlannedForDisk |=
+              disk.capacityBytes > 0 && group.isRare.test(key) && policy.isWorthFile(entry, plan);
           if (entry.block == null && block.tryRetain()) {
             entry.block = block;
             evictionQueue.addEntry(entry);
@@ -320,7 +324,7 @@ public final class BlockCache implements AutoCloseable {
       needsPlan |= !fitsDisk;
     }
     if (needsPlan) {
-      marginalValue =
+      plan =
           policy.planTiers(
               allEntries,
               memory.capacityBytes,
@@ -407,7 +411,7 @@ public final class BlockCache implements AutoCloseable {
     if (entry.sizeBytes == 0) {
       return isRepeated;
     }
-    return policy.shouldRebuildIndex(entry, marginalValue);
+    return policy.shouldRebuildIndex(entry, plan.marginalValue());
   }
 
   /** Returns the limit of all blocks, including those that only readers reference. */
@@ -443,7 +447,7 @@ public final class BlockCache implements AutoCloseable {
 
   /** Returns whether the reused blocks exceed both tiers together. */
   public boolean isOvercommitted() {
-    return marginalValue >= EvictionPolicy.MIN_REUSED_SCORE;
+    return plan.marginalValue() >= EvictionPolicy.MIN_REUSED_SCORE;
   }
 
   public long getMemoryBytes() {
@@ -493,7 +497,7 @@ public final class BlockCache implements AutoCloseable {
   private CacheEntry addEntry(BlockGroup group, BlockKey key, long sizeBytes) {
     CacheEntry entry = group.entries.computeIfAbsent(key, _ -> new CacheEntry(group, key));
     if (entries.putEntry(entry, sizeBytes)) {
-      entry.isPlannedForDisk = marginalValue == 0 && disk.capacityBytes > 0;
+      entry.isPlannedForDisk = plan.marginalValue() == 0 && disk.capacityBytes > 0;
     }
     return entry;
   }

@@ -55,6 +55,12 @@ record EvictionPolicy(boolean hasSharedScans) {
     RECENT_SHARED_SCAN
   }
 
+  /**
+   * @param marginalValue the value of the best block that does not fit both tiers together, or 0
+   * @param minDiskValue the least disk value of a planned file, or 0 if the disk has room
+   */
+  record TierPlan(double marginalValue, double minDiskValue) {}
+
   /** A candidate for eviction. The least one is evicted first. */
   record Victim(CacheEntry entry, Rank rank, double value) implements Comparable<Victim> {
     @Override
@@ -134,9 +140,8 @@ record EvictionPolicy(boolean hasSharedScans) {
    * both tiers then finds the same files in every cycle, and writes none.
    *
    * @param protectedBytes the memory that recent blocks may take, whatever the value of others
-   * @return the value of the best block that does not fit both tiers together, or 0
    */
-  double planTiers(
+  TierPlan planTiers(
       List<CacheEntry> entries, long memoryBytes, long protectedBytes, long diskBytes) {
     List<CacheEntry> candidates =
         entries.stream()
@@ -148,6 +153,7 @@ record EvictionPolicy(boolean hasSharedScans) {
             .toList();
     double plannedDiskBytes = PLANNED_SHARE * diskBytes;
     double marginalValue = 0;
+    double minDiskValue = 0;
     if (countFitting(candidates, plannedDiskBytes, DiskTier.FILE_OVERHEAD_BYTES)
         < candidates.size()) {
       Set<CacheEntry> protectedEntries = selectProtectedEntries(candidates, protectedBytes);
@@ -175,13 +181,20 @@ record EvictionPolicy(boolean hasSharedScans) {
                   others.stream().skip(residentCount),
                   entry -> -computeDiskValue(entry) * getHysteresis(entry)));
       candidates.addAll(others.subList(0, residentCount).reversed());
-      candidates =
-          candidates.subList(
-              0, countFitting(candidates, plannedDiskBytes, DiskTier.FILE_OVERHEAD_BYTES));
+      int plannedCount = countFitting(candidates, plannedDiskBytes, DiskTier.FILE_OVERHEAD_BYTES);
+      if (plannedCount < others.size() - residentCount) {
+        minDiskValue = computeDiskValue(candidates.get(Math.max(0, plannedCount - 1)));
+      }
+      candidates = candidates.subList(0, plannedCount);
     }
     Set<CacheEntry> planned = new ReferenceOpenHashSet<>(candidates);
     entries.forEach(entry -> entry.isPlannedForDisk = planned.contains(entry));
-    return marginalValue;
+    return new TierPlan(marginalValue, minDiskValue);
+  }
+
+  /** Returns whether the next plan is likely to give {@code entry} a file. */
+  boolean isWorthFile(CacheEntry entry, TierPlan plan) {
+    return !entry.key.isWide() && computeDiskValue(entry) > DISK_HYSTERESIS * plan.minDiskValue;
   }
 
   /** Returns the CPU time that a file of the block saves per byte, whichever scans request it. */

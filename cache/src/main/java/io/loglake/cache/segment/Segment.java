@@ -321,12 +321,16 @@ public final class Segment {
             + (long) (estimateLoadNanosPerRow(blockKey) * estimatedRowCount * getFetchCostFactor());
   }
 
-  /** Returns the cost of building a block from files on this machine. */
+  /** Returns what building a block from files on this machine costs beyond reading its bytes. */
   private double estimateLoadNanosPerRow(BlockKey blockKey) {
     boolean isStoredBlock =
         blockKey instanceof ColumnCodec codec
             ? storedFieldIds.contains(codec.getFieldId())
             : isStored();
+    // Their block has twice the size of the stored times, so its disk read would save nothing.
+    if (isStoredBlock && blockKey == Structure.TIMES && isLocal()) {
+      return 0;
+    }
     return isStoredBlock
         ? CostModel.getStoredLoadNanosPerRow(blockKey.getKind())
         : CostModel.getLoadNanosPerRow(blockKey.getKind());

@@ -294,6 +294,20 @@ class BlockCacheTest {
   }
 
   @Test
+  void writesACostlyRareColumnThatIsEvictedBeforeTheNextPlan() {
+    BlockGroup rareGroup =
+        new BlockGroup(
+            () -> BlockGroup.Retention.NORMAL, () -> false, _ -> 1 << 20, _ -> 0, _ -> true);
+    try (BlockCache cache = createCache(10, 10)) {
+      IntStream.range(0, 10).forEach(_ -> scanBlocks(cache, 0, 30, 1));
+
+      assertThat(scanBlocks(cache, rareGroup, 0, 6, SegmentReader.RARE_BLOCK_SCORE)).isZero();
+
+      assertThat(scanBlocks(cache, rareGroup, 0, 6, SegmentReader.RARE_BLOCK_SCORE)).isEqualTo(6);
+    }
+  }
+
+  @Test
   void keepsBlocksOfOrdinaryScansInMemoryAndThoseOfRareScansOnDisk() {
     try (BlockCache cache = createCache(10, 30)) {
       scanBlocks(cache, 0, 8, 1);
