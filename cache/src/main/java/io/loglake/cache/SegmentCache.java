@@ -168,7 +168,7 @@ public final class SegmentCache implements AutoCloseable {
         new IndexPolicy(clock, maintenanceThreads, largeBuildPermits, buildPacer, node.heapBytes());
     scheduler =
         Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("cache-scheduler").factory());
+            BackgroundThreads.createFactory("cache-scheduler-"));
   }
 
   /** Runs {@link #startMaintenance} every second from now on. */

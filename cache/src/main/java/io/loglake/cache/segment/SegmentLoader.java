@@ -259,24 +259,30 @@ public final class SegmentLoader implements AutoCloseable {
     return requestBuild(segment, priority, CpuAccount.NONE, score, false, action);
   }
 
-  /** As {@link #requestBuild}, for a segment that no query reads yet. */
-  public CompletableFuture<Result> requestDeferredBuild(
-      Segment segment, float score, Consumer<SegmentBuilder> action) {
+  /**
+   * As {@link #requestBuild}, for a background thread that waits for the result. A small build that
+   * is not deferred runs on that thread, because those of small loads compete with lookups.
+   */
+  public CompletableFuture<Result> requestBackgroundBuild(
+      Segment segment, boolean isDeferred, float score, Consumer<SegmentBuilder> action) {
+    if (!isDeferred && !isSmall(segment)) {
+      return requestBuild(segment, ReadPriority.BACKGROUND, score, action);
+    }
     CompletableFuture<Result> result = new CompletableFuture<>();
     submitTask(
-        deferredBuilds,
+        isDeferred ? deferredBuilds : Runnable::run,
         segment,
-        createDeferredTask(() -> runBuild(segment, score, action, null, result)));
+        createBackgroundTask(() -> runBuild(segment, score, action, null, result)));
     return result;
   }
 
   /** Runs {@code action}, which must not wait for a deferred build, on the threads of those. */
   public CompletableFuture<Void> runDeferred(Runnable action) {
     return CompletableFuture.runAsync(
-        action, task -> deferredBuilds.execute(createDeferredTask(task)));
+        action, task -> deferredBuilds.execute(createBackgroundTask(task)));
   }
 
-  private Task createDeferredTask(Runnable action) {
+  private Task createBackgroundTask(Runnable action) {
     return new Task(ReadPriority.BACKGROUND, 0, nextSequence.getAndIncrement(), action);
   }
 

@@ -43,8 +43,8 @@ public final class FileSet {
   /** Whether maintenance has built in this set the indexes that scans read in other shards. */
   volatile boolean hasPrefetchedIndexes;
 
-  /** Whether a published set has the rows of this one and of others. */
-  volatile boolean isMerged;
+  /** Whether maintenance has published other sets with the rows of this one. */
+  volatile boolean isReplaced;
 
   volatile long lastUseMillis;
 

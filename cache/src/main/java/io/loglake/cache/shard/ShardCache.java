@@ -35,8 +35,8 @@ public final class ShardCache {
   /** How long a file set outlives its last view, for queries on slightly older snapshots. */
   private static final long RETIREMENT_MILLIS = 20_000;
 
-  /** The same beyond the {@link SnapshotLag}, for the many sets that merges in memory replace. */
-  private static final long MERGED_RETIREMENT_MILLIS = 2500;
+  /** The same beyond the {@link SnapshotLag}, for a set that maintenance has replaced. */
+  private static final long REPLACED_RETIREMENT_MILLIS = 2500;
 
   /** How long a shard that this node does not own counts as active after a query. */
   private static final long ACTIVE_MILLIS = 10_000;
@@ -316,11 +316,11 @@ public final class ShardCache {
   /** Drops the views and file sets that are out of use, except the newest view. */
   public void dropUnusedSets() {
     long cutoffMillis = table.getClock().millis() - RETIREMENT_MILLIS;
-    long mergedCutoffMillis =
+    long replacedCutoffMillis =
         Math.max(
             cutoffMillis,
             table.getClock().millis()
-                - MERGED_RETIREMENT_MILLIS
+                - REPLACED_RETIREMENT_MILLIS
                 - table.snapshotLag.getLagMillis());
     List<FileSet> unused;
     synchronized (this) {
@@ -335,7 +335,8 @@ public final class ShardCache {
                           < cutoffMillis + RETIREMENT_MILLIS / 2);
       unused =
           setsByPaths.values().stream()
-              .filter(set -> set.lastUseMillis < (set.isMerged ? mergedCutoffMillis : cutoffMillis))
+              .filter(
+                  set -> set.lastUseMillis < (set.isReplaced ? replacedCutoffMillis : cutoffMillis))
               .toList();
     }
     dropSets(unused);

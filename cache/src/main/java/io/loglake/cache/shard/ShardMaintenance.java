@@ -63,6 +63,9 @@ public final class ShardMaintenance {
   private final boolean isOwned;
   private List<Column> columns;
 
+  /** Whether scans will soon have to load the output of a compaction themselves. */
+  private boolean isSwitchUrgent;
+
   public ShardMaintenance(ShardCache shard) {
     this.shard = shard;
     table = shard.table;
@@ -105,9 +108,10 @@ public final class ShardMaintenance {
     List<FileSet> replacedSets = subtractSets(view.getFileSets(), sets);
     List<FileSet> newSets = subtractSets(sets, view.getFileSets());
     List<FileSet> pendingSets = newSets.stream().filter(set -> !set.isReadyForSwitch).toList();
+    isSwitchUrgent = isSubstitutionEnding(newSets);
     try {
       for (FileSet set : filterCachedSets(pendingSets, replacedSets)) {
-        if (!tryAcquireBudget(List.of(set)) && !isSubstitutionEnding(newSets)) {
+        if (!tryAcquireBudget(List.of(set)) && !isSwitchUrgent) {
           return;
         }
         runThrottled(
@@ -119,6 +123,7 @@ public final class ShardMaintenance {
         set.isReadyForSwitch = true;
       }
       publishWarmSets(sets, () -> filterCachedSets(newSets, replacedSets));
+      replacedSets.forEach(set -> set.isReplaced = true);
     } catch (LogLakeException failure) {
       shard.isCompactedLoadFailing = true;
       throw failure;
@@ -412,9 +417,7 @@ public final class ShardMaintenance {
 
   private CompletableFuture<SegmentLoader.Result> requestBuild(
       Segment segment, float score, Consumer<SegmentBuilder> action) {
-    return isDeferred(segment)
-        ? table.getLoader().requestDeferredBuild(segment, score, action)
-        : table.getLoader().requestBuild(segment, ReadPriority.BACKGROUND, score, action);
+    return table.getLoader().requestBackgroundBuild(segment, isDeferred(segment), score, action);
   }
 
   /**
@@ -422,7 +425,8 @@ public final class ShardMaintenance {
    * if scans may wait for it, or if the node serves no scans yet.
    */
   private boolean isDeferred(Segment segment) {
-    return segment.getFiles().getFirst().level() > 0
+    return !isSwitchUrgent
+        && segment.getFiles().getFirst().level() > 0
         && (shard.hasRecentQuery()
             ? listSegments(shard.getView(table.getLatest(), true).getFileSets()).stream()
                 .noneMatch(segment::equals)
@@ -432,8 +436,12 @@ public final class ShardMaintenance {
 
   private void buildIndexes(FileSet set, Map<IndexType, Float> scoreByType) {
     for (Segment segment : set.segments) {
-      Futures.await(
-          table.getLoader().runDeferred(() -> IndexBuilder.buildIndexes(segment, scoreByType)));
+      if (isSwitchUrgent) {
+        IndexBuilder.buildIndexes(segment, scoreByType);
+      } else {
+        Futures.await(
+            table.getLoader().runDeferred(() -> IndexBuilder.buildIndexes(segment, scoreByType)));
+      }
     }
   }
 
@@ -527,6 +535,6 @@ public final class ShardMaintenance {
     }
     buildIndexesInUse(inputs, merged);
     publishWarmSets(List.of(merged), () -> List.of(merged));
-    inputs.forEach(set -> set.isMerged = true);
+    inputs.forEach(set -> set.isReplaced = true);
   }
 }
