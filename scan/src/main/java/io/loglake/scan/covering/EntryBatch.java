@@ -6,6 +6,7 @@ import io.loglake.cache.column.TimeColumn;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.table.TimeRange;
 import io.loglake.scan.filter.TimeSearch;
+import java.util.Arrays;
 
 /**
  * Entries of a {@link CoveringIndex}, each clipped to a time range. The marks of an entry decide it
@@ -75,29 +76,58 @@ final class EntryBatch {
   /** Clips the first {@code entryCount} of {@link #entries}. */
   void clipEntries(CoveringIndex index, int entryCount) {
     count = entryCount;
-    int low = lowMark;
-    int high = highMark;
-    int undecidedCount = 0;
-    for (int position = 0; position < entryCount; position++) {
-      long marks = index.getMarks(entries[position]);
-      int earlyCount = TimeMarks.countBelow(marks, low);
-      // -1 if not all four marks are below low and the first is at most high; otherwise 0.
-      int isOverlapping = (earlyCount - 4 & (char) marks - high - 1) >> 31;
-      starts[position] = earlyCount;
-      lengths[position] = (index.getLength(entries[position]) - earlyCount) & isOverlapping;
-      positions[undecidedCount] = position;
-      // An overlapping entry is undecided if a mark equals low, its first three marks are
-      // below low, or its last mark is at least high.
-      undecidedCount +=
-          ((earlyCount - TimeMarks.countBelow(marks, low + 1)
-                      | 2 - earlyCount
-                      | high - 1 - (int) (marks >>> 48))
-                  & isOverlapping)
-              >>> 31;
+    Arrays.fill(starts, 0, entryCount, 0);
+    if (lowMark == TimeMarks.MIN_MARK && highMark == TimeMarks.MAX_MARK) {
+      for (int position = 0; position < entryCount; position++) {
+        lengths[position] = index.getLength(entries[position]);
+      }
+      return;
     }
+    int undecidedCount = clipByMarks(index, listCutEntries(index));
     if (undecidedCount > 0) {
       searchTimes(index, undecidedCount);
     }
+  }
+
+  /** Gives the entries that may overlap the range all rows, and lists those that it may cut. */
+  private int listCutEntries(CoveringIndex index) {
+    int low = lowMark;
+    int high = highMark;
+    int cutCount = 0;
+    for (int position = 0; position < count; position++) {
+      long marks = index.getMarks(entries[position]);
+      int first = (char) marks;
+      int last = (int) (marks >>> 48);
+      // -1 if last >= low and first <= high; otherwise 0.
+      int isOverlapping = ~(last - low | high - first) >> 31;
+      lengths[position] = index.getLength(entries[position]) & isOverlapping;
+      positions[cutCount] = position;
+      cutCount += ((first - low - 1 | high - 1 - last) & isOverlapping) >>> 31;
+    }
+    return cutCount;
+  }
+
+  /** Clips the first {@code cutCount} {@link #positions}, and keeps the undecided ones there. */
+  private int clipByMarks(CoveringIndex index, int cutCount) {
+    int low = lowMark;
+    int high = highMark;
+    int undecidedCount = 0;
+    for (int item = 0; item < cutCount; item++) {
+      int position = positions[item];
+      long marks = index.getMarks(entries[position]);
+      int earlyCount = TimeMarks.countBelow(marks, low);
+      starts[position] = earlyCount;
+      lengths[position] -= earlyCount;
+      positions[undecidedCount] = position;
+      // An entry is undecided if a mark equals low, its first three marks are below low, or its
+      // last mark is at least high.
+      undecidedCount +=
+          (earlyCount - TimeMarks.countBelow(marks, low + 1)
+                  | 2 - earlyCount
+                  | high - 1 - (int) (marks >>> 48))
+              >>> 31;
+    }
+    return undecidedCount;
   }
 
   /** Clips the first {@code runCount} of {@link #runs}, each of which is an entry. */

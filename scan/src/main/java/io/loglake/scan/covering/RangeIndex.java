@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Interner;
 import io.loglake.cache.block.Block;
 import io.loglake.cache.block.NativeMemory;
 import io.loglake.cache.segment.IndexType;
+import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.cache.segment.SegmentReader;
 import io.loglake.core.cost.IndexEstimate;
 import io.loglake.scan.filter.IndexBuilds;
@@ -29,9 +30,6 @@ public final class RangeIndex extends EntryLists {
   private static final long SAVED_NANOS_PER_SEGMENT = 2000;
   private static final long SAVED_NANOS_PER_ENTRY = 25;
   private static final long SAVED_NANOS_PER_ROW = 3;
-
-  /** Smaller segments are merged before a build is amortized. */
-  private static final int MIN_SEGMENT_ROWS = 30_000;
 
   final Type type;
 
@@ -166,9 +164,10 @@ public final class RangeIndex extends EntryLists {
     return SAVED_NANOS_PER_ENTRY * entryCount + SAVED_NANOS_PER_ROW * rowCount;
   }
 
+  /** Smaller segments are merged before a build is amortized. */
   private static boolean isLargeEnough(SegmentReader reader) {
     return reader.getEstimatedRowCount()
-        >= Math.min(MIN_SEGMENT_ROWS, reader.getTable().getSegmentRows() / 8);
+        >= Math.min(SegmentLoader.SMALL_SEGMENT_ROWS, reader.getTable().getSegmentRows() / 8);
   }
 
   static @Nullable RangeIndex tryOpen(SegmentReader reader, Type type, Block block) {
