@@ -44,7 +44,7 @@ final class TimeOrder {
   /** Vector copies write past the counts. */
   private static final int PADDING = 64;
 
-  private static final IndexEstimate ESTIMATE = new IndexEstimate(0.2, 4, 1.3);
+  private static final IndexEstimate ESTIMATE = new IndexEstimate(0.12, 4, 1.3);
 
   private final RangeIndex index;
   private final Intervals intervals;
