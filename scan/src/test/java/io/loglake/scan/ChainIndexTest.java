@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.loglake.cache.block.BlockKey;
 import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.shard.TableCache;
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Shard;
 import io.loglake.engine.memory.QueryContext.Counter;
@@ -70,6 +71,21 @@ class ChainIndexTest {
     repeatFunnel(4);
 
     assertThat(listIndexedSegments()).containsExactly(true, false, false);
+    assertThat(checkFunnel()).isTrue();
+  }
+
+  @Test
+  void coversOnlyTheSettledSegmentsIfTheyHaveMostRows() {
+    model.appendRows(SegmentEncoder.MIN_LEVEL, 30_000, 2);
+    repeatFunnel(400);
+    model.appendRows(5000, 2);
+    repeatFunnel(400);
+
+    assertThat(listIndexedSegments()).containsExactly(false, true, false, false);
+
+    model.deleteOldestRows();
+    repeatFunnel(4);
+
     assertThat(checkFunnel()).isTrue();
   }
 

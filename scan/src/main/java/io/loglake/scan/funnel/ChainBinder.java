@@ -1,5 +1,7 @@
 package io.loglake.scan.funnel;
 
+import static io.loglake.core.ShortLists.allMatch;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.loglake.cache.block.Block;
@@ -17,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds or requests the {@link ChainIndex} that serves a funnel by key in each shard. */
 final class ChainBinder {
-  /** Beside any index, lanes may take this part of a full segment. */
-  static final int NEWER_ROWS_DIVISOR = 4;
-
   private final ScanTask task;
   private final FunnelQuery query;
   private final int fieldId;
@@ -126,9 +125,11 @@ final class ChainBinder {
 
   /** Returns whether {@code type} has the large segments of the time range, and no others there. */
   private boolean coversLargeSegments(ChainIndex.Type type, Split split) {
+    boolean isSettled = allMatch(type.segments(), ChainPlanner::isSettled);
     int coveredCount = 0;
     for (SegmentReader reader : split.getSegments()) {
-      if (ChainPlanner.isLarge(reader.getSegment())) {
+      if (ChainPlanner.isLarge(reader.getSegment())
+          && (!isSettled || ChainPlanner.isSettled(reader.getSegment()))) {
         if (!type.segments().contains(reader.getSegment())) {
           return false;
         }
@@ -170,8 +171,7 @@ final class ChainBinder {
       }
     }
     if (!(readers[0] instanceof SegmentReader first)
-        || otherRowCount
-            > Math.max(coveredRowCount, task.table.getSegmentRows() / NEWER_ROWS_DIVISOR)) {
+        || otherRowCount > Math.max(coveredRowCount, task.table.getSegmentRows())) {
       return null;
     }
     Block block = first.findBlock(type);

@@ -1,8 +1,11 @@
 package io.loglake.scan.funnel;
 
+import static io.loglake.core.ShortLists.sumLongs;
+
 import io.loglake.cache.column.TableCodecs;
 import io.loglake.cache.segment.Segment;
 import io.loglake.cache.shard.TableCache;
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.core.table.Shard;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -167,13 +170,26 @@ final class ChainPlanner {
         >= segment.getTable().getSegmentRows() / LARGE_SEGMENT_DIVISOR;
   }
 
-  /** Returns those of the latest snapshot, newest first. */
+  /** The segments of lower levels are merged within minutes, which ends the use of their index. */
+  static boolean isSettled(Segment segment) {
+    return segment.getFiles().getFirst().level() >= SegmentEncoder.MIN_LEVEL;
+  }
+
+  /**
+   * Returns those of the latest snapshot, newest first: the settled ones, if they have most rows.
+   */
   private static List<Segment> listLargeSegments(TableCache table, Shard shard) {
-    return table.getView(table.getLatest(), shard).getFileSets().stream()
-        .flatMap(set -> set.getSegments().stream())
-        .filter(ChainPlanner::isLarge)
-        .limit(ChainIndex.MAX_SEGMENT_COUNT)
-        .toList();
+    List<Segment> segments =
+        table.getView(table.getLatest(), shard).getFileSets().stream()
+            .flatMap(set -> set.getSegments().stream())
+            .filter(ChainPlanner::isLarge)
+            .limit(ChainIndex.MAX_SEGMENT_COUNT)
+            .toList();
+    List<Segment> settled = segments.stream().filter(ChainPlanner::isSettled).toList();
+    return 2 * sumLongs(settled, Segment::getEstimatedRowCount)
+            > sumLongs(segments, Segment::getEstimatedRowCount)
+        ? settled
+        : segments;
   }
 
   private List<Segment> selectScannedSegments(List<Segment> segments) {

@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which shards of a funnel a {@link LaneIndex} serves, and binds them. */
 final class LaneBinder {
+  /** Beside a chain index, a scan builds the lanes of segments up to this part of a full one. */
+  private static final int FORCED_BUILD_DIVISOR = 4;
+
+  /** What the lanes beside a chain index save for each of their rows. */
+  private static final double CHAIN_SAVED_NANOS = 2;
+
   private final ScanTask task;
   private final FunnelQuery query;
   private final SpanIndexes spanIndexes;
@@ -29,8 +35,8 @@ final class LaneBinder {
 
   private final @Nullable ChainBinder chainBinder;
 
-  /** Whether lanes suit the conditions, groups and time range; null before the first shard. */
-  private @Nullable Boolean isCheapest;
+  /** What lanes save for each row of a shard's segments; NaN before the first shard. */
+  private double savedNanosPerRow = Double.NaN;
 
   private LaneBinder(
       ScanTask task,
@@ -96,17 +102,19 @@ final class LaneBinder {
         chainBinder != null && findStepCodes(query) instanceof int[] codes
             ? chainBinder.tryBind(split, IntList.of(codes))
             : null;
-    if (readers.isEmpty() || (chains == null && Boolean.FALSE.equals(isCheapest))) {
+    if (readers.isEmpty() || (chains == null && savedNanosPerRow <= 0)) {
       return null;
     }
     SelectedRuns selected = SelectedRuns.trySelect(task, query, split, query.otherConditions);
-    if (chains == null && isCheapest == null) {
-      isCheapest =
-          selected != null
-              && PathCosts.areLanesCheaper(
-                  query, readers, needsRunLanes, selected.share(), spanIndexes);
+    if (chains == null && Double.isNaN(savedNanosPerRow)) {
+      savedNanosPerRow =
+          selected == null
+              ? 0
+              : PathCosts.estimateLaneSaving(
+                      query, readers, needsRunLanes, selected.share(), spanIndexes)
+                  / Math.max(1, sumLongs(readers, SegmentReader::getEstimatedRowCount));
     }
-    return selected != null && (chains != null || Boolean.TRUE.equals(isCheapest))
+    return selected != null && (chains != null || savedNanosPerRow > 0)
         ? tryBindIndexes(split, chains, selected.bitmaps())
         : null;
   }
@@ -125,13 +133,15 @@ final class LaneBinder {
     for (SegmentReader reader : readers) {
       if (chains != null
           && reader.getSegment().getEstimatedRowCount()
-              <= task.table.getSegmentRows() / ChainBinder.NEWER_ROWS_DIVISOR) {
+              <= task.table.getSegmentRows() / FORCED_BUILD_DIVISOR) {
         IndexBuilds.tryRun(() -> reader.getIndex(keyType));
       }
     }
     boolean isComplete = true;
     for (LaneIndex.Type type : types) {
-      isComplete &= ShardIndexes.requestAll(readers, type);
+      isComplete &=
+          ShardIndexes.requestAll(
+              readers, type, chains != null ? CHAIN_SAVED_NANOS : savedNanosPerRow);
     }
     if (!isComplete) {
       return null;

@@ -15,7 +15,7 @@ record LaneIntervals(int shift, long endMillis) {
   /** A scan reads half an interval too much at each bound, but pays for each lane. */
   private static final int MIN_SHIFT = 19;
 
-  private static final int MIN_INTERVAL_COUNT = 4;
+  private static final int MIN_INTERVAL_COUNT = 2;
 
   /** An interval may have few rows while there are at most this many. */
   private static final int MAX_SPARSE_INTERVAL_COUNT = 4096;
@@ -23,7 +23,7 @@ record LaneIntervals(int shift, long endMillis) {
   private static final int MIN_ROWS_PER_INTERVAL = 256;
 
   /** Intervals are doubled until they add at most this share of lanes, or this many a row. */
-  private static final double MAX_ADDED_LANE_SHARE = 0.5;
+  private static final double MAX_ADDED_LANE_SHARE = 0.1;
 
   private static final double MAX_ADDED_LANES_PER_ROW = 1.0 / 32;
 

@@ -62,6 +62,12 @@ final class LaneMatcher {
   /** The flags have the steps from the second on that a chain has reached, shifted by this. */
   static final int REACHED_SHIFT = MAX_STEP_COUNT;
 
+  /**
+   * The steps of an event at a bound are reported shifted by this. In a longer chain the first such
+   * event at the end has the step after the unit's level, and the first at the start has step 0.
+   */
+  static final int BOUND_SHIFT = Byte.SIZE;
+
   private static final int SHORT_STEP_COUNT = 3;
   private static final int HALF_COUNT = LANE_COUNT / 2;
 
@@ -421,6 +427,8 @@ final class LaneMatcher {
       if (steps != 0) {
         long element = vectors + Short.BYTES * (firstElement + offset);
         int tick = NativeMemory.getUnsignedShort(element, END_TICKS * LANE_COUNT);
+        int firstStep = tick < minCertainTick ? steps & 1 : 0;
+        steps = (steps & STEP_MASK) << BOUND_SHIFT | rowFlag | firstStep;
         int oldSteps = NativeMemory.getUnsignedShort(element, UNCERTAIN_STEPS * LANE_COUNT);
         int firstTick = NativeMemory.getUnsignedShort(element, FIRST_UNCERTAIN_TICKS * LANE_COUNT);
         int lastTick = NativeMemory.getUnsignedShort(element, LAST_UNCERTAIN_TICKS * LANE_COUNT);

@@ -51,27 +51,45 @@ final class LaneStates {
    * Copies the states of {@code units}, from {@code index} on, to the lanes of {@code laneMask}.
    */
   void loadStates(int[] units, int index, int laneMask, int[] fields) {
-    int[] states = this.states;
-    for (; laneMask != 0; laneMask &= laneMask - 1) {
-      int lane = Integer.numberOfTrailingZeros(laneMask);
-      int first = units[index++] * FIELD_COUNT;
-      for (int field = 0; field < FIELD_COUNT; field++) {
-        fields[field * LANE_COUNT + lane] = states[first + field];
+    if (laneMask == -1) {
+      // The compiler unrolls this loop, and drops its checks of the indexes of fields.
+      for (int lane = 0; lane < LANE_COUNT; lane++) {
+        loadState(units[index + lane], lane, fields);
       }
+      return;
     }
+    for (; laneMask != 0; laneMask &= laneMask - 1) {
+      loadState(units[index++], Integer.numberOfTrailingZeros(laneMask), fields);
+    }
+  }
+
+  private void loadState(int unit, int lane, int[] fields) {
+    int first = unit * FIELD_COUNT;
+    fields[lane] = states[first];
+    fields[LANE_COUNT + lane] = states[first + 1];
+    fields[FLAGS_FIELD * LANE_COUNT + lane] = states[first + FLAGS_FIELD];
+    fields[EPOCH_FIELD * LANE_COUNT + lane] = states[first + EPOCH_FIELD];
   }
 
   /** The inverse of {@link #loadStates}, for the interval with {@code epoch}. */
   void storeStates(int[] units, int index, int laneMask, int[] fields, int epoch) {
-    int[] states = this.states;
-    for (; laneMask != 0; laneMask &= laneMask - 1) {
-      int lane = Integer.numberOfTrailingZeros(laneMask);
-      int first = units[index++] * FIELD_COUNT;
-      for (int field = 0; field < EPOCH_FIELD; field++) {
-        states[first + field] = fields[field * LANE_COUNT + lane];
+    if (laneMask == -1) {
+      for (int lane = 0; lane < LANE_COUNT; lane++) {
+        storeState(units[index + lane], lane, fields, epoch);
       }
-      states[first + EPOCH_FIELD] = epoch;
+      return;
     }
+    for (; laneMask != 0; laneMask &= laneMask - 1) {
+      storeState(units[index++], Integer.numberOfTrailingZeros(laneMask), fields, epoch);
+    }
+  }
+
+  private void storeState(int unit, int lane, int[] fields, int epoch) {
+    int first = unit * FIELD_COUNT;
+    states[first] = fields[lane];
+    states[first + 1] = fields[LANE_COUNT + lane];
+    states[first + FLAGS_FIELD] = fields[FLAGS_FIELD * LANE_COUNT + lane];
+    states[first + EPOCH_FIELD] = epoch;
   }
 
   /** Sets a tick of the state of {@code unit}: the start of a step, or {@link #LAST_TICK}. */

@@ -33,8 +33,11 @@ final class PathCosts {
 
   private PathCosts() {}
 
-  /** Requests the span index if the run path would be cheaper with it. */
-  static boolean areLanesCheaper(
+  /**
+   * Returns the nanoseconds that lanes save, which may be negative. Requests the span index if the
+   * run path would be cheaper with it.
+   */
+  static double estimateLaneSaving(
       FunnelQuery query,
       List<SegmentReader> readers,
       boolean needsRunLanes,
@@ -74,8 +77,12 @@ final class PathCosts {
         largest = reader;
       }
     }
-    return laneNanos < runNanos
-        && (laneNanos < runNanos - (UNINDEXED_RUN_NANOS - INDEXED_RUN_NANOS) * indexableCount
-            || !indexes.requestAllPrefixes(largest, selectedShare));
+    double indexedNanos = runNanos - (UNINDEXED_RUN_NANOS - INDEXED_RUN_NANOS) * indexableCount;
+    boolean isIndexed =
+        laneNanos < runNanos
+            && (laneNanos < indexedNanos
+                ? indexes.hasAllPrefixes(largest)
+                : indexes.requestAllPrefixes(largest, selectedShare));
+    return (isIndexed ? indexedNanos : runNanos) - laneNanos;
   }
 }

@@ -23,6 +23,25 @@ final class ShardIndexes {
     for (SegmentReader reader : readers) {
       isComplete &= isSmall(reader) || isUsable(IndexBuilds.requestIndex(reader, type));
     }
+    return isComplete && buildSmallIndexes(readers, type);
+  }
+
+  /** As the other overload, for a scan that saves {@code savedNanosPerRow}. */
+  static boolean requestAll(List<SegmentReader> readers, IndexType type, double savedNanosPerRow) {
+    boolean isComplete = true;
+    for (SegmentReader reader : readers) {
+      if (!isSmall(reader)) {
+        Block block = reader.findBlock(type);
+        long savedNanos = (long) (savedNanosPerRow * reader.getEstimatedRowCount());
+        IndexBuilds.tryRun(() -> reader.recordSaving(type, savedNanos));
+        isComplete &= isUsable(block != null ? block : reader.findBlock(type));
+      }
+    }
+    return isComplete && buildSmallIndexes(readers, type);
+  }
+
+  private static boolean buildSmallIndexes(List<SegmentReader> readers, IndexType type) {
+    boolean isComplete = true;
     // A small segment is replaced before its own requests amortize a build, but the others need it.
     for (int position = readers.size() - 1; position >= 0 && isComplete; position--) {
       SegmentReader reader = readers.get(position);

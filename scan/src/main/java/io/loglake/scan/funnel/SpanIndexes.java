@@ -70,6 +70,11 @@ final class SpanIndexes {
         && requestBlocks(reader, selectedShare).size() == query.stepCount;
   }
 
+  /** Counts no request. */
+  boolean hasAllPrefixes(SegmentReader reader) {
+    return prefixes.size() == query.stepCount && reader.hasBlock(prefixes.getLast());
+  }
+
   private List<Block> requestBlocks(SegmentReader reader, float selectedShare) {
     List<Block> blocks = findBlocks(reader);
     return blocks.size() < frequentCount

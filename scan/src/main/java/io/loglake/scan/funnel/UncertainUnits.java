@@ -74,7 +74,7 @@ final class UncertainUnits {
       reportedSteps = context.memory.grow(reportedSteps, reportedUnits.length);
       reportedTimes = context.memory.grow(reportedTimes, 2L * reportedUnits.length);
     }
-    states.addUncertainSteps(unit, steps);
+    states.addUncertainSteps(unit, steps | steps >>> LaneMatcher.BOUND_SHIFT);
     reportedUnits[reportedCount] = unit;
     reportedSteps[reportedCount] = steps;
     reportedTimes[2 * reportedCount] = minMillis;
@@ -125,18 +125,18 @@ final class UncertainUnits {
       int unit = reportedUnits[index];
       int level = units.levels[unit];
       int maxLevel = StepMasks.getMaxLevel(states.getPossibleSteps(unit));
+      int steps = reportedSteps[index];
       // A longer chain has all steps up to the next, and at least one of them is uncertain.
       int mayRise =
-          StepMasks.testNonZero(reportedSteps[index] & (1 << level + 1) - 1)
+          StepMasks.testNonZero(
+                  steps & ((1 << level + 1) - 1 | 1 << LaneMatcher.BOUND_SHIFT + level))
               & StepMasks.testLess(level, maxLevel);
       if ((mayRise | StepMasks.testLess(level, 0)) != 0) {
+        steps = (steps | steps >>> LaneMatcher.BOUND_SHIFT) & LaneMatcher.STEP_MASK;
         // No chain has an event before its first step, or after its last.
-        long beforeMillis =
-            (reportedSteps[index] & LaneMatcher.STEP_MASK) > 1 ? query.windowMillis : 0;
+        long beforeMillis = steps > 1 ? query.windowMillis : 0;
         long afterMillis =
-            Integer.numberOfTrailingZeros(reportedSteps[index]) < maxLevel - 1
-                ? query.windowMillis
-                : 0;
+            Integer.numberOfTrailingZeros(steps) < maxLevel - 1 ? query.windowMillis : 0;
         addSearch(
             unit,
             Math.max(query.minTime, reportedTimes[2 * index] - beforeMillis),

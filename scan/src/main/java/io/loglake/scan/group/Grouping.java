@@ -179,7 +179,7 @@ public final class Grouping {
 
   /** Returns false if every run of the bound segment has one group. */
   public boolean hasMixedRuns() {
-    return dimensions.stream().anyMatch(GroupDimension::hasMixedRuns);
+    return Iterables.any(dimensions, GroupDimension::hasMixedRuns);
   }
 
   /** Returns those of the bitmap {@code candidateRuns} whose rows may be in different groups. */
@@ -203,6 +203,10 @@ public final class Grouping {
 
   /** Writes the group of all rows of each of {@code runs[0..count)}, or {@link #MIXED}. */
   public void findRunGroups(int[] runs, int count, int[] groups) {
+    if (!hasMixedRuns()) {
+      System.arraycopy(findConstantRunGroups(runs, count), 0, groups, 0, count);
+      return;
+    }
     Arrays.fill(groups, 0, count, 0);
     markMixedRuns(runs, count, groups);
     Runs bound = Objects.requireNonNull(boundRuns);
