@@ -54,14 +54,15 @@ record KeyTask(
   record Result(Map<String, RowPositions> discardedRows, Map<String, RowPositions> deletedRows) {}
 
   /**
-   * Returns a task whose deleted rows are all rows of {@code targets} with the key of a row of
-   * {@code sources}.
+   * Returns a task whose deleted rows are the live rows of {@code targets} with the key of a row of
+   * {@code sources}. It finds one row for a key, so {@code deletionVectors} must mark the others.
    */
   static KeyTask createSearch(
       TableSchema schema,
       PrimaryKey key,
       Map<DataFile, @Nullable RowPositions> sources,
-      List<DataFile> targets) {
+      List<DataFile> targets,
+      Map<String, DeletionVector> deletionVectors) {
     return new KeyTask(
         schema,
         new PrimaryKey(key.columns(), PrimaryKey.MergeEngine.DEDUPLICATE, null),
@@ -70,7 +71,7 @@ record KeyTask(
             .map(entry -> new Source(entry.getKey(), 0, true, entry.getValue()))
             .toList(),
         targets,
-        Map.of(),
+        deletionVectors,
         List.of());
   }
 

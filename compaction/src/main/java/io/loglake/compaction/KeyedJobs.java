@@ -295,7 +295,7 @@ record KeyedJobs(
     }
     KeyTask search =
         KeyTask.createSearch(
-            table.schema(), PrimaryKey.findKey(table).orElseThrow(), newRows, outputs);
+            table.schema(), PrimaryKey.findKey(table).orElseThrow(), newRows, outputs, Map.of());
     long newErasureId = erasureId;
     return Map.copyOf(
         Maps.transformValues(

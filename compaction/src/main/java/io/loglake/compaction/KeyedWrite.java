@@ -8,7 +8,6 @@ import io.loglake.core.table.KeyState;
 import io.loglake.core.table.PrimaryKey;
 import io.loglake.core.table.RowConflictException;
 import io.loglake.core.table.RowIdSet;
-import io.loglake.core.table.TableSchema;
 import io.loglake.core.table.TableSnapshot;
 import io.loglake.core.table.TimeRange;
 import java.time.Duration;
@@ -47,7 +46,7 @@ final class KeyedWrite {
   private final long jobWaitDeadlineNanos = System.nanoTime() + JOB_WAIT_TIMEOUT.toNanos();
   private final Set<String> searchedPaths = new HashSet<>();
 
-  /** The rows, live or not, that have the key of an inserted row. */
+  /** The rows that have the key of an inserted row, and were live when their file was searched. */
   private final Map<String, RowPositions> matchesByPath = new HashMap<>();
 
   private final Map<String, FileResult> resultsByPath = new ConcurrentHashMap<>();
@@ -99,9 +98,7 @@ final class KeyedWrite {
       TableSnapshot table, Map<DataFile, RowPositions> deletedRows, RowIdSet deletedIds) {
     KeyState state = table.getKeyState();
     List<DataFile> targets = KeyedJobs.findTargets(table, key, insertedFiles);
-    searchKeys(
-        table.getDefinition().schema(),
-        targets.stream().filter(file -> searchedPaths.add(file.path())).toList());
+    searchKeys(table, targets.stream().filter(file -> searchedPaths.add(file.path())).toList());
     Map<String, FileResult> results =
         VectorWriter.mapFiles(
             Stream.concat(
@@ -157,7 +154,7 @@ final class KeyedWrite {
         deleted.cardinality() > replacedCount);
   }
 
-  private void searchKeys(TableSchema schema, List<DataFile> targets) {
+  private void searchKeys(TableSnapshot table, List<DataFile> targets) {
     if (targets.isEmpty()) {
       return;
     }
@@ -169,7 +166,12 @@ final class KeyedWrite {
     try {
       matchesByPath.putAll(
           new KeyResolver(
-                  KeyTask.createSearch(schema, key, sources, targets),
+                  KeyTask.createSearch(
+                      table.getDefinition().schema(),
+                      key,
+                      sources,
+                      targets,
+                      table.getKeyState().deletionVectors()),
                   vectorWriter.store(),
                   KeyResolver.PASS_BYTES,
                   cancellationCheck)

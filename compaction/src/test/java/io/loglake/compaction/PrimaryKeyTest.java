@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -185,6 +186,28 @@ class PrimaryKeyTest {
     table.assertLatestRows();
     table.commitWrite(otherUpdate);
     assertThat(table.getSnapshot().getRowCount()).isEqualTo(15);
+  }
+
+  @Test
+  void findsTheLiveVersionOfAKeyAmongReplacedOnes() {
+    KeyedTable table = new KeyedTable(harness, DEDUPLICATE);
+    // Each file has the live version of its first owner, and replaced versions of the others.
+    for (int owner = 0; owner < 8; owner++) {
+      long firstOwner = owner;
+      table.runStatement(
+          row -> row.owner() >= firstOwner,
+          IntStream.range(owner, 8).mapToObj(index -> createChange(index, "updated")).toList());
+    }
+
+    assertThat(table.getSnapshot().getKeyState().deletionVectors().values())
+        .hasSize(7)
+        .noneMatch(DeletionVector::isErasure);
+    for (int owner = 0; owner < 8; owner++) {
+      TableWrite insertion = table.createWrite(_ -> false, List.of(createChange(owner, "copy")));
+      assertThatThrownBy(() -> table.commitWrite(insertion))
+          .isInstanceOf(RowConflictException.class);
+    }
+    table.assertLatestRows();
   }
 
   @Test
