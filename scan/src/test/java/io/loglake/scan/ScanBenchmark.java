@@ -56,6 +56,9 @@ public final class ScanBenchmark {
   private static final long[] EVICTION_BUFFER =
       new long[Boolean.getBoolean("scan.coldCpuCache") ? 6 << 20 : 0];
 
+  /** With this property, every file has a deletion vector with that share of its rows. */
+  private static final int DELETED_PERCENT = Integer.getInteger("scan.deletedPercent", 0);
+
   private static final Shard STRIPE = new Shard(BucketRange.ALL, 0, 4);
   private static final int WARM_UP_PASSES = 10;
   private static final int TIMED_PASSES = 4;
@@ -111,6 +114,12 @@ public final class ScanBenchmark {
   private void run(TestTable table, int queryCount, String shapePattern) {
     table.service.scheduleMaintenance();
     appendHistory(table);
+    if (DELETED_PERCENT > 0) {
+      table
+          .getSnapshot()
+          .files()
+          .forEach(file -> table.markDeletedRows(file, _ -> random.nextInt(100) < DELETED_PERCENT));
+    }
     Map<String, Function<List<Expression>, PlanNode>> shapes = createShapes();
     shapes.keySet().removeIf(name -> !name.matches(shapePattern));
     table.service.setOwnedShards(table.getSnapshot(), shards);
