@@ -1,6 +1,7 @@
 package io.loglake.compaction;
 
 import io.loglake.catalog.Catalog;
+import io.loglake.catalog.CatalogSnapshot;
 import io.loglake.catalog.CompactionBacklog;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.LogLakeException;
@@ -43,6 +44,9 @@ public final class CompactionService implements AutoCloseable {
   private final MergeWorker worker;
   private final Supplier<CompactionPlanner> plannerFactory;
 
+  /** For a writer that does not plan compaction. */
+  private final KeyedJobs fallbackJobs;
+
   /** One thread per step, so that the lease is renewed while the planner loads manifests. */
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(
@@ -63,6 +67,13 @@ public final class CompactionService implements AutoCloseable {
     worker = new MergeWorker(context, settings, catalog, store);
     retentionClock = new RetentionClock(context.clock()::millis, MONOTONIC_MILLIS);
     peerTime = new PeerTime(catalog, client, localAddress, MONOTONIC_MILLIS);
+    fallbackJobs =
+        new KeyedJobs(
+            catalog,
+            store,
+            new TaskDispatcher(catalog, client),
+            settings,
+            new KeyCommitLocks(new FileReservations(MONOTONIC_MILLIS)));
     plannerFactory =
         () ->
             new CompactionPlanner(
@@ -107,6 +118,8 @@ public final class CompactionService implements AutoCloseable {
       service.scheduleStep(service::planJobs, PLANNING_INTERVAL);
     } else {
       service.scheduleStep(service::clearBacklogs, PlannerLease.DURATION);
+      service.scheduleStep(service::publishStagedRecords, PLANNING_INTERVAL);
+      service.scheduleStep(service.fallbackJobs.dispatcher()::dispatchTasks, PLANNING_INTERVAL);
     }
     return service;
   }
@@ -154,6 +167,37 @@ public final class CompactionService implements AutoCloseable {
   private void clearBacklogs() {
     if (!catalog.getProperties(CompactionBacklog.KEY_PREFIX).isEmpty() && lease.renewLease()) {
       BacklogPublisher.publishBacklogs(catalog, Map.of());
+      lease.releaseLease();
+    }
+  }
+
+  /** If no writer compacts, tables with a primary key still need their records published. */
+  private void publishStagedRecords() {
+    List<Long> tableIds;
+    try (CatalogSnapshot snapshot = catalog.openLocalSnapshot()) {
+      tableIds =
+          snapshot.getTables().stream()
+              .filter(table -> !table.getKeyState().stagedBatches().isEmpty())
+              .map(table -> table.getDefinition().tableId())
+              .toList();
+    }
+    if (tableIds.isEmpty() || !lease.renewLease()) {
+      return;
+    }
+    try {
+      for (long tableId : tableIds) {
+        try {
+          var _ = fallbackJobs.publishBatches(tableId);
+        } catch (LogLakeException failure) {
+          LOGGER.warn(
+              "Staged records were not published: tableId={}, cause={}",
+              tableId,
+              failure.getMessage());
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
       lease.releaseLease();
     }
   }

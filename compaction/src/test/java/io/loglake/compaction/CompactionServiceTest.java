@@ -11,18 +11,22 @@ import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.config.Settings;
 import io.loglake.core.table.DataFile;
 import io.loglake.rpc.RpcClient;
+import io.loglake.rpc.RpcMethod;
 import io.loglake.rpc.RpcServer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class CompactionServiceTest {
@@ -70,6 +74,42 @@ class CompactionServiceTest {
       }
 
       assertThat(harness.listFiles()).containsExactly(file);
+    }
+  }
+
+  @Test
+  @SuppressWarnings("unchecked") // The proxy receives the handler as an Object.
+  void publishesStagedRecordsWithoutCompaction() {
+    Map<RpcMethod, Function<byte[], CompletableFuture<byte[]>>> handlers =
+        new ConcurrentHashMap<>();
+    RpcServer server =
+        Reflection.newProxy(
+            RpcServer.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("registerHandler")) {
+                handlers.put(
+                    (RpcMethod) arguments[0],
+                    (Function<byte[], CompletableFuture<byte[]>>) arguments[1]);
+              }
+              return "127.0.0.1";
+            });
+    RpcClient client = (_, method, request, _) -> handlers.get(method).apply(request);
+    var context =
+        new NodeContext(
+            "writer",
+            Path.of("unused"),
+            new Settings(Map.of("compaction.enabled", "false")),
+            2,
+            1L << 30,
+            0,
+            Clock.systemUTC(),
+            new SimpleMeterRegistry());
+    try (var harness = new CompactionHarness(Map.of());
+        var _ = CompactionService.start(context, harness.catalog, harness.store, server, client)) {
+      KeyedTable table = new KeyedTable(harness, Map.of("primary_key", "owner,name"));
+      table.stageChanges(0, List.of(new KeyedTable.Change(1, "name", NOW_MILLIS, null, "payload")));
+      CompactionHarness.waitUntil(() -> table.getSnapshot().getRowCount() == 1);
+      table.assertLatestRows();
     }
   }
 }

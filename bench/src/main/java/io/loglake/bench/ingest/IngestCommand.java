@@ -241,61 +241,7 @@ public final class IngestCommand implements Callable<Integer> {
               null,
               clusterSettings));
       try (IngestCluster cluster = new IngestCluster(nodes, partitionCount)) {
-        Dataset dataset =
-            new Dataset(
-                IngestCluster.TOPIC,
-                EventGenerator.create(seed, recordsPerSecond),
-                0,
-                System.currentTimeMillis(),
-                partitionCount,
-                true);
-        EventProducer producer =
-            new EventProducer(
-                cluster,
-                dataset,
-                hotShare,
-                scenario == Scenario.COPIES ? Math.max(0.01, copyShare) : copyShare,
-                compression);
-        switch (scenario) {
-          case BACKLOG ->
-              runBacklog(
-                  cluster, producer, figures, Files.createDirectory(directory.resolve("input")));
-          case STEADY -> {
-            new SteadyBenchmark(
-                    cluster,
-                    figures,
-                    partitionCount,
-                    keepsFirstRows ? FirstRowBenchmark.KEY_OPTIONS : Map.of())
-                .measureLoad(
-                    producer,
-                    warmUp,
-                    duration,
-                    addsWriter
-                        ? SteadyBenchmark.WriterChange.ADD
-                        : restartsWriter
-                            ? SteadyBenchmark.WriterChange.RESTART
-                            : SteadyBenchmark.WriterChange.NONE);
-            addMemory(cluster, figures);
-          }
-          case DRAIN -> {
-            new DrainBenchmark(cluster, figures, recordsPerSecond).measureDrain(producer, duration);
-            addMemory(cluster, figures);
-          }
-          case COPIES -> {
-            producer.produceEvents(duration, false, null, (_, _) -> {});
-            new FirstRowBenchmark(cluster, figures, producer, dataset)
-                .compareTables(duration, roundCount);
-            addMemory(cluster, figures);
-          }
-          case CHANGES -> {
-            new ChangeBenchmark(cluster, figures, keyCount, partitionCount, seed)
-                .measureChanges(recordsPerSecond, warmUp, duration, roundCount);
-            addMemory(cluster, figures);
-          }
-          case LAYOUT ->
-              new LayoutBenchmark(cluster, figures, dataset, duration).measureLayouts(roundCount);
-        }
-        producer.addFigures(figures);
+        runScenario(cluster, figures, directory);
       }
     } finally {
       Runtime.getRuntime().removeShutdownHook(cleanUp);
@@ -303,6 +249,64 @@ public final class IngestCommand implements Callable<Integer> {
     }
     command.commandLine().getOut().println(isJson ? figures.formatJson() : figures.formatTable());
     return 0;
+  }
+
+  private void runScenario(IngestCluster cluster, Figures figures, Path directory)
+      throws IOException, InterruptedException, SQLException {
+    Dataset dataset =
+        new Dataset(
+            IngestCluster.TOPIC,
+            EventGenerator.create(seed, recordsPerSecond),
+            0,
+            System.currentTimeMillis(),
+            partitionCount,
+            true);
+    EventProducer producer =
+        new EventProducer(
+            cluster,
+            dataset,
+            hotShare,
+            scenario == Scenario.COPIES ? Math.max(0.01, copyShare) : copyShare,
+            compression);
+    switch (scenario) {
+      case BACKLOG ->
+          runBacklog(cluster, producer, figures, Files.createDirectory(directory.resolve("input")));
+      case STEADY -> {
+        new SteadyBenchmark(
+                cluster,
+                figures,
+                partitionCount,
+                keepsFirstRows ? FirstRowBenchmark.KEY_OPTIONS : Map.of())
+            .measureLoad(
+                producer,
+                warmUp,
+                duration,
+                addsWriter
+                    ? SteadyBenchmark.WriterChange.ADD
+                    : restartsWriter
+                        ? SteadyBenchmark.WriterChange.RESTART
+                        : SteadyBenchmark.WriterChange.NONE);
+        addMemory(cluster, figures);
+      }
+      case DRAIN -> {
+        new DrainBenchmark(cluster, figures, recordsPerSecond).measureDrain(producer, duration);
+        addMemory(cluster, figures);
+      }
+      case COPIES -> {
+        producer.produceEvents(duration, false, null, (_, _) -> {});
+        new FirstRowBenchmark(cluster, figures, producer, dataset)
+            .compareTables(duration, roundCount);
+        addMemory(cluster, figures);
+      }
+      case CHANGES -> {
+        new ChangeBenchmark(cluster, figures, keyCount, partitionCount, seed)
+            .measureChanges(recordsPerSecond, warmUp, duration, roundCount);
+        addMemory(cluster, figures);
+      }
+      case LAYOUT ->
+          new LayoutBenchmark(cluster, figures, dataset, duration).measureLayouts(roundCount);
+    }
+    producer.addFigures(figures);
   }
 
   private void runBacklog(

@@ -306,6 +306,9 @@ final class SteadyBenchmark {
     }
     figures.addValue("Records a writer core-second", recordCount / cpuSeconds.getSum());
     figures.addValue(
+        "Rewrites of a row",
+        sample.sumValues("writer", "loglake_compaction_rows_written") / recordCount);
+    figures.addValue(
         "Records a Kafka core-second",
         recordCount / sample.sumValues("kafka", IngestCluster.Sample.CPU_SECONDS));
     figures.addValue(
