@@ -6,3 +6,5 @@
 The smallest cluster with combiners, rounds and several groups has about 100 query nodes, so the run uses half of the full size.
 
 **Question for a second cluster.** With two copies of every shard, do 216 nodes still idle behind a few, and is a zone's outage or return still a collapse? The tail grows with the node count, and the whole day may not start before this is known.
+
+**Question for a third cluster,** again of half the size. Does memory for a second copy of every shard end the stall at the start of an outage? What do longer rounds and divided tasks gain by themselves?
