@@ -65,7 +65,12 @@ public final class PrimaryKeys {
             .toList();
     Map<String, String> result = new HashMap<>(options);
     bucketNames.forEach(name -> result.putIfAbsent(TableOptions.BUCKET_BY, name));
-    if (!bucketNames.contains(result.getOrDefault(TableOptions.BUCKET_BY, ""))) {
+    boolean mergesRecords =
+        TableOptions.parse(tableName, options).hasTopic()
+            || KEY_OPTIONS.stream().anyMatch(options::containsKey);
+    if (result.get(TableOptions.BUCKET_BY) instanceof String name
+        ? !bucketNames.contains(name)
+        : mergesRecords) {
       throw createUnsupportedError(
           "a primary key without the bucket_by column, which is an INTEGER, BIGINT, VARCHAR or UUID,");
     }
@@ -73,8 +78,7 @@ public final class PrimaryKeys {
     if (options.get(TableOptions.SEQUENCE_COLUMN) instanceof String name) {
       result.put(TableOptions.SEQUENCE_COLUMN, resolveSequenceColumn(columns, keyNames, name));
     }
-    if (TableOptions.parse(tableName, options).hasTopic()
-        || KEY_OPTIONS.stream().anyMatch(options::containsKey)) {
+    if (mergesRecords) {
       keyNames.forEach(name -> checkCanonicalType(getKeyColumn(columns, name)));
     }
     return result;

@@ -214,7 +214,7 @@ public final class FileImporter {
           ErrorCode.WRONG_OBJECT_TYPE,
           "Only REFRESH changes a materialized view: table=" + table.name());
     }
-    if (PrimaryKey.findKey(table).filter(key -> !key.hasCanonicalValues()).isPresent()) {
+    if (!PrimaryKey.findKey(table).equals(PrimaryKey.findCanonicalKey(table))) {
       throw new LogLakeException(
           ErrorCode.FEATURE_NOT_SUPPORTED,
           "An import is not supported with the column types of this primary key; use COPY: table="

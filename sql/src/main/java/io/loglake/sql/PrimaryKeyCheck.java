@@ -15,13 +15,13 @@ import io.loglake.core.vector.Batch;
 import io.loglake.core.vector.Vectors;
 import io.loglake.sql.binder.Binder;
 import io.loglake.sql.binder.BoundQuery;
+import io.loglake.sql.binder.KeyLookups;
 import io.loglake.sql.binder.RelationId;
 import io.loglake.sql.parser.Command;
 import io.loglake.sql.parser.ConflictClause;
 import io.loglake.sql.parser.RowChange;
 import io.loglake.sql.parser.StatementParser;
 import io.loglake.sql.parser.TableReference;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,8 +38,6 @@ record PrimaryKeyCheck(Transaction transaction, StatementEnvironment environment
       """
       SELECT concat_ws(', ', %1$s) FROM all_rows WHERE %2$s AND (%1$s) IN (SELECT %1$s FROM new_rows)
       GROUP BY %1$s HAVING count(*) > 1 LIMIT 1""";
-
-  private static final int MAX_LOOKUP_COUNT = 1000;
 
   /** Returns whether {@code command} is a bound INSERT, UPDATE or MERGE of a table with a key. */
   boolean appliesTo(Command.Modification command) {
@@ -111,15 +109,14 @@ record PrimaryKeyCheck(Transaction transaction, StatementEnvironment environment
       Function<Batch, LogLakeException> errorFactory) {
     TableDefinition table = added.table();
     Column bucketKey = table.schema().getColumn(table.schema().bucketFieldId());
-    boolean isLookup =
-        added.insertedFiles().isEmpty() && added.countInsertedRows() <= MAX_LOOKUP_COUNT;
+    List<@Nullable Object> bucketKeys = KeyLookups.listBucketKeys(added);
     String filter =
-        isLookup ? StatementParser.quoteIdentifier(bucketKey.name()) + " = ANY($1)" : "true";
+        bucketKeys.isEmpty()
+            ? "true"
+            : StatementParser.quoteIdentifier(bucketKey.name()) + " = ANY($1)";
     BoundQuery query =
         new Binder(
-                environment,
-                List.of(DataType.createArray(bucketKey.type())),
-                List.of(isLookup ? listValues(added, bucketKey) : List.of()))
+                environment, List.of(DataType.createArray(bucketKey.type())), List.of(bucketKeys))
             .bindOverWrites(
                 FIND_DUPLICATE.formatted(formatColumnList(table), filter),
                 Map.of("all_rows", all, "new_rows", added.selectInsertedRows()));
@@ -146,17 +143,6 @@ record PrimaryKeyCheck(Transaction transaction, StatementEnvironment environment
     return PrimaryKey.listColumnNames(table.options()).stream()
         .map(StatementParser::quoteIdentifier)
         .collect(Collectors.joining(", "));
-  }
-
-  private static List<@Nullable Object> listValues(TableWrite write, Column column) {
-    int columnIndex = write.table().schema().getColumnIndex(column.fieldId());
-    List<@Nullable Object> values = new ArrayList<>();
-    for (Batch rows : write.insertedRows()) {
-      for (int row = 0; row < rows.rowCount(); row++) {
-        values.add(Vectors.getValue(rows.getColumn(columnIndex), column.type(), row));
-      }
-    }
-    return values;
   }
 
   private String describeKey(TableDefinition table, Batch duplicates) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The primary key of a table, resolved from its validated options.
  *
- * @param columns NOT NULL columns in the order of the declaration, with the {@code bucket_by} one
+ * @param columns NOT NULL columns in the order of the declaration, with any {@code bucket_by} one
  * @param sequenceColumn a column of a {@link DataType#isLongBacked} type, outside the key
  */
 public record PrimaryKey(
@@ -48,9 +48,16 @@ public record PrimaryKey(
                 : null));
   }
 
-  /** Returns the key of a table that has a {@link KeyState}; see {@link #hasCanonicalValues}. */
+  /**
+   * Returns the key of a table that has a {@link KeyState}: one with {@code bucket_by}, whose equal
+   * keys have equal stored longs or bytes. Only statements fill a table with another key.
+   */
   public static Optional<PrimaryKey> findCanonicalKey(TableDefinition table) {
-    return findKey(table).filter(PrimaryKey::hasCanonicalValues);
+    return findKey(table)
+        .filter(
+            key -> key.columns.contains(table.schema().getColumn(table.schema().bucketFieldId())))
+        .filter(
+            key -> key.columns.stream().map(Column::type).allMatch(PrimaryKey::isCanonicalType));
   }
 
   /** Returns no name for a table without a key. */
@@ -58,14 +65,6 @@ public record PrimaryKey(
     return options.get(COLUMNS_OPTION) instanceof String names
         ? Splitter.on(',').splitToList(names)
         : List.of();
-  }
-
-  /**
-   * Returns whether equal keys have equal stored values: longs, or bytes. Only statements fill a
-   * table with another key.
-   */
-  public boolean hasCanonicalValues() {
-    return columns.stream().map(Column::type).allMatch(PrimaryKey::isCanonicalType);
   }
 
   /** The values 0.0 and -0.0, or 1.0 and 1.00, are equal but stored differently. */

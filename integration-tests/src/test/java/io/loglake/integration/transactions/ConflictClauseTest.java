@@ -73,6 +73,20 @@ final class ConflictClauseTest {
   }
 
   @Test
+  void enforcesAKeyThatCannotBeABucketKey() throws SQLException {
+    try (PostgresComparison session = PostgresComparison.open()) {
+      assertSameChanges(
+          session,
+          "TABLE daily_totals",
+          """
+          CREATE TABLE daily_totals (day DATE PRIMARY KEY, total BIGINT)
+          INSERT INTO daily_totals VALUES ('2027-01-01', 1)
+          INSERT INTO daily_totals VALUES ('2027-01-01', 2)
+          INSERT INTO daily_totals VALUES ('2027-01-02', 3), ('2027-01-01', 4) ON CONFLICT (day) DO UPDATE SET total = excluded.total""");
+    }
+  }
+
+  @Test
   void mergesMoreRowsThanAStatementKeepsInMemory() throws SQLException {
     try (PostgresComparison session = PostgresComparison.open()) {
       assertSameChanges(

@@ -103,7 +103,7 @@ public record ConflictBinder(Binder binder, TableDefinition table, ConflictClaus
                 guardedTarget.fields().stream()
                     .map(field -> field.withUseListener(() -> {}))
                     .toList());
-    return new RowChangeBinder(binder, change, columns, target)
+    return new RowChangeBinder(binder, change, columns, filterByBucketKeys(target, proposedRows))
         .bindChanges(
             idColumnNames,
             new RowChangeBinder.Source(
@@ -111,6 +111,22 @@ public record ConflictBinder(Binder binder, TableDefinition table, ConflictClaus
                     rows.relation(), clause.updatesRows() ? excludedFields : insertedFields),
                 insertedFields,
                 clause.updatesRows() ? rows.columns().getLast() : null));
+  }
+
+  /** A join prunes no scan that is below the transaction's own changes; a filter does. */
+  private BoundTable filterByBucketKeys(BoundTable target, TableWrite proposedRows) {
+    Expression bucketKey = Objects.requireNonNull(target.bucketKey());
+    List<Expression> operands = new ArrayList<>(List.of(bucketKey));
+    KeyLookups.listBucketKeys(proposedRows).stream()
+        .distinct()
+        .forEach(value -> operands.add(new Expression.Literal(value, bucketKey.type())));
+    if (operands.size() == 1) {
+      return target;
+    }
+    Expression filter =
+        binder.getCoercion().createCall(operands.size() == 2 ? "=" : "in", operands);
+    return new BoundTable(
+        target.relation().applyFilter(List.of(filter)), target.fields(), bucketKey);
   }
 
   private RowChange completeChange(List<Column> columns) {
