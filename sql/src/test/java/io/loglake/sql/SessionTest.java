@@ -328,7 +328,7 @@ final class SessionTest {
         "SELECT event_type COLLATE \"de_DE\" FROM events",
         "SELECT (SELECT sum(e.amount)) FROM events e",
         "SELECT random() BETWEEN 0 AND 1",
-        "CREATE TABLE t (id int PRIMARY KEY) WITH (source = 'kafka')",
+        "CREATE TABLE t (day date PRIMARY KEY) WITH (source = 'kafka')",
         "CREATE TABLE t (id bytea[])",
         "CREATE TABLE t (span interval day)",
         "CREATE TABLE t (code char(5))",
