@@ -119,7 +119,8 @@ final class PeerTracker {
 
     CompletableFuture<byte[]> call(RpcMethod method, byte[] request) {
       pendingCallCount.incrementAndGet();
-      boolean isRead = method.equals(BlobProtocol.READ) || method.equals(BlobProtocol.READ_SMALL);
+      boolean isRead =
+          method.name().equals(BlobProtocol.READ.name()) || method.equals(BlobProtocol.READ_SMALL);
       BlobService service = localService;
       CompletableFuture<byte[]> call =
           isRead && service != null && address.equals(localAddress)

@@ -6,6 +6,7 @@ import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.storage.ObjectStore.ReadPriority;
+import io.loglake.rpc.RpcMethod;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,6 +29,9 @@ import java.util.concurrent.TimeUnit;
 final class ReplicaRead {
   /** Lookups up to this size, about two pages of a wide row, avoid the bulk connection. */
   private static final int SMALL_READ_BYTES = 512 * 1024;
+
+  /** From this size, a relay's copies cost more than a connection to one more peer. */
+  private static final int MIN_DIRECT_READ_BYTES = 128 * 1024;
 
   /** A read from a node that still answers other calls is hedged after this many hedge delays. */
   private static final int BUSY_HEDGE_DELAYS = 8;
@@ -59,6 +63,7 @@ final class ReplicaRead {
   private final Map<String, LogLakeException> failuresByNodeId = new TreeMap<>();
   private int pendingCallCount;
   private int searchCount;
+  private boolean hasCalled;
 
   ReplicaRead(
       ReadRequest request,
@@ -116,10 +121,8 @@ final class ReplicaRead {
       return;
     }
     PeerTracker.Peer peer = peers.getPeer(node);
-    boolean isSmall =
-        request.priority() == ReadPriority.LOOKUP && request.getByteCount() <= SMALL_READ_BYTES;
-    CompletableFuture<byte[]> call =
-        peer.call(isSmall ? BlobProtocol.READ_SMALL : BlobProtocol.READ, encodedRequest);
+    CompletableFuture<byte[]> call = peer.call(selectMethod(request, !hasCalled), encodedRequest);
+    hasCalled = true;
     pendingCallCount++;
     cancelables.add(call);
     scheduleHedge(call, peer, 1);
@@ -133,6 +136,18 @@ final class ReplicaRead {
                     handleFailure(node, LogLakeException.from(failure));
                   }
                 });
+  }
+
+  /** The later calls of a read use relays, because a new path to a peer can take seconds. */
+  static RpcMethod selectMethod(ReadRequest request, boolean isFirstCall) {
+    if (request.priority() == ReadPriority.LOOKUP) {
+      return request.getByteCount() <= SMALL_READ_BYTES
+          ? BlobProtocol.READ_SMALL
+          : BlobProtocol.READ;
+    }
+    return isFirstCall && request.getByteCount() >= MIN_DIRECT_READ_BYTES
+        ? BlobProtocol.READ.withoutRelay()
+        : BlobProtocol.READ;
   }
 
   private synchronized void scheduleHedge(

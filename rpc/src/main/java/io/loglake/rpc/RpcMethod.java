@@ -11,6 +11,10 @@ public record RpcMethod(String name, boolean isBulk, boolean allowsRelay) {
     this(name, isBulk, false);
   }
 
+  public RpcMethod withoutRelay() {
+    return new RpcMethod(name, isBulk);
+  }
+
   public RpcMethod withRelay() {
     return new RpcMethod(name, isBulk, true);
   }
