@@ -236,8 +236,7 @@ public final class ShardMaintenance {
    */
   private boolean warmOwnedSets() {
     double shareBytes =
-        MAX_PREFETCHED_SHARE
-            * table.getBlocks().getMemoryCapacityBytes()
+        (double) table.getBlocks().getMemoryCapacityBytes()
             / Math.max(1, table.getOwnedShards().size());
     List<Segment> segments = listSegments(shard.listScannedSets());
     boolean hasScans = shard.findScannedTimes().isPresent();
@@ -261,7 +260,7 @@ public final class ShardMaintenance {
           && segments.subList(0, index).stream()
                   .mapToLong(newer -> newer.getBlocks().getSizeBytes())
                   .sum()
-              > shareBytes) {
+              > shareBytes * (hasScans && segment.isRecent() ? 1 : MAX_PREFETCHED_SHARE)) {
         break;
       }
       if (loadedRowCount >= MAX_SEGMENTS_PER_ROUND * (long) table.getSegmentRows()) {
@@ -316,7 +315,7 @@ public final class ShardMaintenance {
       if (indexedRowCount >= MAX_SEGMENTS_PER_ROUND * (long) table.getSegmentRows()) {
         return wasWarm;
       }
-      indexedRowCount += prefetchIndexes(set, modelSets) ? set.getEstimatedRowCount() : 0;
+      indexedRowCount += prefetchIndexes(set, modelSets, wasWarm) ? set.getEstimatedRowCount() : 0;
     }
     shard.lastIndexCheckMillis = nowMillis;
     return true;
@@ -327,10 +326,14 @@ public final class ShardMaintenance {
    * and returns whether there were any. Cheap optional ones are built once, in free memory, and are
    * the first to go because no scan has saved anything by them.
    */
-  private boolean prefetchIndexes(FileSet set, List<FileSet> modelSets) {
+  private boolean prefetchIndexes(FileSet set, List<FileSet> modelSets, boolean wasWarm) {
     boolean addsOptional =
         !set.hasPrefetchedIndexes && !shard.hasRecentQuery() && table.getBlocks().hasFreeMemory();
-    if (!addsOptional && !(table.isRecent(set.maxTimeMillis) && canPrefetch(set.maxTimeMillis))) {
+    // The scans of a shard that is about to become ready would build them even in a full cache.
+    boolean addsRequired =
+        table.isRecent(set.maxTimeMillis)
+            && (canPrefetch(set.maxTimeMillis) || (!wasWarm && !set.hasPrefetchedIndexes));
+    if (!addsOptional && !addsRequired) {
       return false;
     }
     Map<IndexType, Float> scoreByType =
