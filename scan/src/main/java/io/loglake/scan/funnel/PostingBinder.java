@@ -124,8 +124,12 @@ final class PostingBinder {
 
   /** The run path needs only a small run index for a column that is constant in most runs. */
   private boolean variesWithinRuns(List<SegmentReader> readers) {
+    // The result of a file search has only the matching rows, in which the column is constant.
     SegmentReader largest =
-        Collections.max(readers, Comparator.comparingLong(SegmentReader::getEstimatedRowCount));
+        Collections.max(
+            readers,
+            Comparator.comparingLong(
+                reader -> reader.getSegment().isPartial() ? 0 : reader.getEstimatedRowCount()));
     return largest.hasBlock(type)
         || (CodedRows.tryOpen(largest, type.conditionFieldId()) instanceof CodedRows values
             && 2L * values.column().getEntryCount() > values.runs().getRowCount());
