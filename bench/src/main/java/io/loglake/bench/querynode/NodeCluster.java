@@ -12,6 +12,7 @@ import io.loglake.core.cluster.NodeContext;
 import io.loglake.core.cluster.NodeInfo;
 import io.loglake.core.cluster.Role;
 import io.loglake.core.config.Settings;
+import io.loglake.core.storage.MemoryObjectStore;
 import io.loglake.core.table.DataFile;
 import io.loglake.core.table.SourcePosition;
 import io.loglake.core.table.TableChange;
@@ -96,6 +97,7 @@ final class NodeCluster implements AutoCloseable {
   }
 
   private QueryService startNode(NodeContext node) {
+    boolean isWorker = node.nodeId().equals(WORKER_ID);
     RpcOptions options =
         new RpcOptions(
             "benchmark",
@@ -114,14 +116,14 @@ final class NodeCluster implements AutoCloseable {
             "",
             server.getAddress(),
             CORE_COUNT,
-            // Otherwise the coordinator would load shards and take scans while the worker is cold.
-            node.nodeId().equals(WORKER_ID) ? NodeInfo.State.UP : NodeInfo.State.DRAINING,
+            isWorker ? NodeInfo.State.UP : NodeInfo.State.DRAINING,
             Map.of()));
     QueryService service =
         QueryService.start(
             node,
             catalog.createClient(node.nodeId()),
-            files,
+            // Without files, the coordinator cannot take the scans on which a cold worker stalls.
+            isWorker ? files : new MemoryObjectStore(),
             server,
             new RelayingRpcClient(client));
     closers.push(service::close);
