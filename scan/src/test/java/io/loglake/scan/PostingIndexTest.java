@@ -89,7 +89,7 @@ class PostingIndexTest {
     }
     return plans.funnel(
         conjuncts,
-        List.of(),
+        random.nextBoolean() ? List.of(plans.column("item")) : List.of(),
         100_000,
         kinds.stream()
             .map(kind -> plans.compare("kind", selectsOnlySteps ? "=" : ">=", kind))

@@ -43,7 +43,7 @@ final class PostingBinder {
   private final Column stepColumn;
   private final PostingIndex.Type type;
 
-  /** Whether the conditions, the groups or the steps have ruled out an earlier shard. */
+  /** Whether the conditions or the steps have ruled out an earlier shard. */
   private boolean isUnsuitable;
 
   private long[] flagsByCode = new long[0];
@@ -138,7 +138,7 @@ final class PostingBinder {
   private @Nullable PostingFunnel tryBindSegments(Split split, MemoryAccount memory) {
     List<Condition> others = new ArrayList<>(query.otherConditions);
     others.remove(condition);
-    if (!(SelectedRuns.trySelect(task, query, split, others) instanceof SelectedRuns selected)) {
+    if (!(SelectedRuns.trySelect(task, split, others) instanceof SelectedRuns selected)) {
       return null;
     }
     List<PostingCursor> cursors = new ArrayList<>();

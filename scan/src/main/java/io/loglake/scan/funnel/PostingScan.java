@@ -98,7 +98,7 @@ final class PostingScan {
         if (query.isGrouped()) {
           query.bindGroupings(funnel.ordinals, segment.reader());
         }
-        batch.findUnits(segment.runOrdinals(), count);
+        batch.findUnits(segment.runOrdinals(), batchRows, count);
         addStepRows(count);
       }
     }

@@ -17,8 +17,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The runs of a shard, of any time, that pass some conditions, where each run passes as a whole and
- * belongs to one unit.
+ * The runs of a shard, of any time, that pass some conditions, where each run passes as a whole.
  *
  * @param bitmaps by segment; empty if there is no condition
  * @param share that of the selected among all runs
@@ -27,6 +26,20 @@ record SelectedRuns(Map<SegmentReader, long[]> bitmaps, float share) {
   /** Returns null if the conditions or the groups may vary within a run. */
   static @Nullable SelectedRuns trySelect(
       ScanTask task, FunnelQuery query, Split split, List<Condition> conditions) {
+    for (SegmentReader reader : split.getSegments()) {
+      if (query.isGrouped()) {
+        query.bindGroupings(split.getOrdinals(), reader);
+        long[] allRuns = Bitmaps.createFull(reader.getRuns().getRunCount());
+        if (!(query.findMixedRuns(allRuns) instanceof long[] mixed && Bitmaps.isEmpty(mixed))) {
+          return null;
+        }
+      }
+    }
+    return trySelect(task, split, conditions);
+  }
+
+  /** As the other overload, for a caller that finds the group of each row. */
+  static @Nullable SelectedRuns trySelect(ScanTask task, Split split, List<Condition> conditions) {
     // Other conditions cost too much on rows outside the time range, and rarely pass whole runs.
     if (!allMatch(conditions, condition -> condition.isOnCodes() || isOnKey(task, condition))) {
       return null;
@@ -36,13 +49,6 @@ record SelectedRuns(Map<SegmentReader, long[]> bitmaps, float share) {
     long runCount = 0;
     long selectedCount = 0;
     for (SegmentReader reader : split.getSegments()) {
-      if (query.isGrouped()) {
-        query.bindGroupings(split.getOrdinals(), reader);
-        long[] allRuns = Bitmaps.createFull(reader.getRuns().getRunCount());
-        if (!(query.findMixedRuns(allRuns) instanceof long[] mixed && Bitmaps.isEmpty(mixed))) {
-          return null;
-        }
-      }
       if (hasConditions) {
         Runs runs = reader.getRuns();
         Selection selection =
