@@ -213,13 +213,14 @@ public final class SegmentCache implements AutoCloseable {
     if (table == null) {
       return;
     }
+    if (change.hasDeletionVectors()) {
+      // Its inputs have more rows than its outputs, and so cannot stand in for them.
+      table.recordPurge(change.snapshotId());
+      return;
+    }
     switch (change.operation()) {
       case APPEND -> prefetchFiles(table, change.addedFiles());
-      case COMPACT -> {
-        if (!change.hasDeletionVectors()) {
-          table.addCompaction(change);
-        }
-      }
+      case COMPACT -> table.addCompaction(change);
       case DROP -> {
         table.setOwnedShards(Set.of());
         table.getShards().values().forEach(shard -> shard.setLastQueryMillis(0));

@@ -82,6 +82,24 @@ class CacheErasureTest {
     assertThat(table.getLoadedBytes()).isEqualTo(loadedBytes);
   }
 
+  @Test
+  void erasesTheValuesOfADeletionVectorAfterItsPurge() {
+    table.service.setFirstRetainedSnapshotId(table.getSnapshot().version());
+    runQueries(table.getSnapshot());
+    DataFile file = writeFile(DELETED_VALUE);
+    table.commitChange(TableChange.Operation.APPEND, List.of(file), List.of());
+    table.markDeletedRows(file, offset -> offset > 0);
+    runQueries(table.getSnapshot());
+    assertThat(readDictionaryValues()).contains(DELETED_VALUE);
+
+    table.markDeletedRows(file, _ -> true);
+    table.commitChange(TableChange.Operation.COMPACT, List.of(), List.of(file));
+    table.service.setFirstRetainedSnapshotId(table.getSnapshot().version());
+    runQueries(table.getSnapshot());
+
+    assertOnlyKeptValueIsCached();
+  }
+
   private void assertOnlyKeptValueIsCached() {
     assertThat(table.execute(report, table.getSnapshot(), SHARDS))
         .containsExactly(List.of("kept@example.com", 1000L));

@@ -49,6 +49,11 @@ public final class TableCache extends SegmentTable {
   /** The cache has no value that only snapshots before this id had. */
   private volatile long erasedVersion;
 
+  /**
+   * The last commit that removed a file with a deletion vector, whose rows the cache has loaded.
+   */
+  private volatile long purgeVersion;
+
   private final AtomicLong lastStalenessCheckMillis;
   private final Deque<Compaction> compactions = new ConcurrentLinkedDeque<>();
   private final Map<String, TableChange> compactionByOutputPath = new ConcurrentHashMap<>();
@@ -182,7 +187,7 @@ public final class TableCache extends SegmentTable {
    * again, so this repeats until those have expired.
    */
   public void eraseDeletedValues(long firstRetainedSnapshotId) {
-    if (getLatest().getErasureVersion() <= erasedVersion) {
+    if (Math.max(getLatest().getErasureVersion(), purgeVersion) <= erasedVersion) {
       return;
     }
     for (ShardCache shard : shards.values()) {
@@ -247,6 +252,10 @@ public final class TableCache extends SegmentTable {
     if (!(snapshot instanceof ViewSnapshot)) {
       super.observeSnapshot(snapshot);
     }
+  }
+
+  public void recordPurge(long snapshotId) {
+    purgeVersion = snapshotId;
   }
 
   public void addCompaction(TableChange change) {
