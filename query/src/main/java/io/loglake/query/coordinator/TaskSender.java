@@ -171,8 +171,8 @@ final class TaskSender {
       Set<String> avoidedNodeIds,
       int inlineBytes,
       CompletableFuture<LogLakeException> abortion) {
-    boolean isCostly = template.request.costClass() == CostClass.COSTLY;
-    // A standby lacks the columns that only costly scans read.
+    boolean isCostly = template.request.costClass() != CostClass.ORDINARY;
+    // A standby lacks the old rows, and the columns that only costly scans read.
     boolean prefersOwners = template.request.isLookup() || isCostly;
     return runUnits(
         entries,

@@ -134,7 +134,8 @@ final class SchedulingPolicy {
   TaskSchedule openSchedule(
       String userName, long deadlineNanos, long rowCount, boolean isLookup, CostClass costClass) {
     taskCount.incrementAndGet();
-    if (rowCount > 0 && queuedRowCount.getAndAdd(rowCount) == 0) {
+    long backlogRowCount = countBacklogRows(rowCount, costClass);
+    if (backlogRowCount > 0 && queuedRowCount.getAndAdd(backlogRowCount) == 0) {
       lastProgressNanos = clock.getAsLong();
     }
     if (regularScanCount.get() > coreCount) {
@@ -147,6 +148,11 @@ final class SchedulingPolicy {
       schedule.leaveBacklog();
     }
     return schedule;
+  }
+
+  /** Scans of old rows hardly delay regular ones, which must not move to other nodes for them. */
+  private static long countBacklogRows(long rowCount, CostClass costClass) {
+    return costClass == CostClass.UNCACHED ? 0 : rowCount;
   }
 
   private boolean isContended() {
@@ -349,7 +355,7 @@ final class SchedulingPolicy {
     synchronized void leaveBacklog() {
       if (isInBacklog) {
         isInBacklog = false;
-        queuedRowCount.addAndGet(-rowCount);
+        queuedRowCount.addAndGet(-countBacklogRows(rowCount, costClass));
       }
     }
 

@@ -246,6 +246,8 @@ class SchedulingPolicyTest {
     SchedulingPolicy.TaskSchedule queued =
         policy.openSchedule("user", 0, 30, false, CostClass.ORDINARY);
     policy.openSchedule("user", 0, 50, false, CostClass.ORDINARY).leaveBacklog();
+    policy.openSchedule("user", 0, 70, false, CostClass.UNCACHED).leaveBacklog();
+    var _ = policy.openSchedule("user", 0, 90, false, CostClass.UNCACHED);
     assertThat(policy.measureLoad().backlogNanos()).isEqualTo(3000);
 
     nowNanos.set(TimeUnit.SECONDS.toNanos(11));
