@@ -15,7 +15,7 @@ final class CacheEntries {
   private long indexHeapBytes;
 
   /**
-   * @param recentBytes the reused blocks, cached or not, with rows of the last day
+   * @param recentBytes the reused blocks of shards in use, cached or not, with rows of the last day
    * @param oldBytes the other reused blocks
    * @param idleBytes the blocks in memory that no recent query has requested
    */
@@ -70,8 +70,11 @@ final class CacheEntries {
     for (Iterator<CacheEntry> iterator = entries.iterator(); iterator.hasNext(); ) {
       CacheEntry entry = iterator.next();
       if (entry.score >= EvictionPolicy.MIN_REUSED_SCORE && !entry.key.isWide()) {
-        reusedBytes += entry.sizeBytes;
-        recentBytes += entry.group.isRecent.getAsBoolean() ? entry.sizeBytes : 0;
+        // The scores of a shard that has moved to another node take minutes to decay.
+        long sizeBytes =
+            entry.group.retention.get() == BlockGroup.Retention.UNUSED ? 0 : entry.sizeBytes;
+        reusedBytes += sizeBytes;
+        recentBytes += entry.group.isRecent.getAsBoolean() ? sizeBytes : 0;
       } else if (entry.score < EvictionPolicy.MAX_IDLE_SCORE
           && entry.slowScore < EvictionPolicy.MIN_REUSED_SCORE
           && entry.block != null) {

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -234,6 +235,23 @@ class BlockCacheTest {
       assertThat(IntStream.range(0, 31).mapToObj(_ -> cache.shouldBuildIndex(group, index)))
           .containsOnly(false);
       assertThat(cache.shouldBuildIndex(group, index)).isTrue();
+    }
+  }
+
+  @Test
+  void leavesTheMemoryOfAnUnusedShardsRecentBlocksToScansOfOldRows() {
+    AtomicReference<BlockGroup.Retention> retention =
+        new AtomicReference<>(BlockGroup.Retention.NORMAL);
+    BlockGroup recent = new BlockGroup(retention::get, () -> true, _ -> 0, _ -> 0, _ -> false);
+    try (BlockCache cache = createCache(10, 0)) {
+      scanBlocks(cache, recent, 0, 6, 100);
+      cache.decayScores(Duration.ZERO);
+      assertThat(cache.getScanCapacityBytes()).isLessThanOrEqualTo(4L * BLOCK_BYTES);
+
+      retention.set(BlockGroup.Retention.UNUSED);
+      cache.decayScores(Duration.ZERO);
+
+      assertThat(cache.getScanCapacityBytes()).isEqualTo(10L * BLOCK_BYTES);
     }
   }
 
