@@ -109,15 +109,30 @@ class StripeCacheTest {
 
   @Test
   void dropsTheInputsOfMergesOnceQueriesReadNewerSnapshots() {
-    for (int second = 0; second < 100; second++) {
+    for (int fileCount = 1; fileCount <= 30; fileCount++) {
       table.appendRows(createRows(1, 10));
-      assertThat(countRows(1)).isEqualTo(10L * (second + 1));
+      assertThat(countRows(1)).isEqualTo(10L * fileCount);
       table.runMaintenance();
-      table.advanceClock(Duration.ofSeconds(1));
+      table.advanceClock(Duration.ofSeconds(4));
     }
 
-    // Each second leaves the two inputs of a merge, for 2.5 s.
-    assertThat(table.service.getCache().getTable(table.getSnapshot()).listSegments()).hasSize(7);
+    // The output of the last merge, and its two inputs.
+    assertThat(table.service.getCache().getTable(table.getSnapshot()).listSegments()).hasSize(3);
+  }
+
+  @Test
+  void mergesFreshSegmentsAgainOnlyAfterManyScans() {
+    for (int fileCount = 1; fileCount <= 3; fileCount++) {
+      table.appendRows(createRows(1, 10));
+      countRows(1);
+      table.runMaintenance();
+    }
+    assertThat(getView(1).getFileSets()).hasSize(2);
+
+    IntStream.range(0, 50).forEach(_ -> countRows(1));
+    table.runMaintenance();
+
+    assertThat(getView(1).getFileSets()).hasSize(1);
   }
 
   @Test

@@ -42,6 +42,9 @@ public final class BlockCache implements AutoCloseable {
   /** Exceeds the planned share of the disk tier, so that no planned file is deleted. */
   private static final double DISK_EVICTION_TARGET = 0.97;
 
+  /** While no block is evicted, only one in this many plans includes the disk tier. */
+  private static final int PLANS_PER_IDLE_DISK_PLAN = 12;
+
   /** Speculative work stops at this share of a tier. */
   private static final double FREE_SPACE_THRESHOLD = 0.85;
 
@@ -109,6 +112,8 @@ public final class BlockCache implements AutoCloseable {
 
   /** Whether the disk had capacity for all blocks at the last plan. */
   private boolean fitsDisk;
+
+  private long plansSinceEviction;
 
   /** The capacity that loads, readers and fragmentation have lately taken from the memory tier. */
   private volatile long displacedBytes;
@@ -328,6 +333,11 @@ public final class BlockCache implements AutoCloseable {
       needsPlan = !fitsDisk;
       fitsDisk = entries.getDiskBytes() < EvictionPolicy.PLANNED_SHARE * disk.capacityBytes;
       needsPlan |= !fitsDisk;
+      // The plan sorts all entries several times, and matters only to evictions.
+      needsPlan &=
+          fitsDisk
+              || plan.marginalValue() > 0
+              || plansSinceEviction++ % PLANS_PER_IDLE_DISK_PLAN == 0;
     }
     if (needsPlan) {
       plan =
@@ -569,6 +579,7 @@ public final class BlockCache implements AutoCloseable {
   private void evictBlock(CacheEntry entry, List<Runnable> cleanup) {
     Block block = Objects.requireNonNull(entry.block);
     evictedBytes.increment((double) entry.sizeBytes);
+    plansSinceEviction = 0;
     idleBytes = Math.max(0, idleBytes - entry.sizeBytes);
     double maxPendingBytes =
         Math.max(MIN_WRITE_QUEUE_BYTES, 2 * (1 - EVICTION_TARGET) * memory.capacityBytes);

@@ -62,6 +62,9 @@ public final class ShardCache {
 
   volatile long lastSwitchMillis;
   volatile long lastIndexCheckMillis;
+  volatile long indexCheckIntervalMillis;
+  volatile long lastFreshMergeMillis;
+  final AtomicInteger scansSinceFreshMerge = new AtomicInteger();
 
   /** Whether the last attempt to load the output of a compaction failed. */
   volatile boolean isCompactedLoadFailing;
@@ -154,6 +157,7 @@ public final class ShardCache {
   /** Notes that a scan, not a lookup, reads {@code times}. */
   public void recordScan(TimeRange times) {
     scannedTimes.recordScan(times.minMillis());
+    scansSinceFreshMerge.incrementAndGet();
   }
 
   /**

@@ -47,7 +47,17 @@ public final class ShardMaintenance {
   static final float MIN_NEEDED_SCORE = 0.05f;
 
   private static final long SWITCH_INTERVAL_MILLIS = 10_000;
-  private static final long INDEX_CHECK_INTERVAL_MILLIS = 5000;
+
+  /** The checks of a shard's indexes become rarer while they find none missing. */
+  private static final long MIN_INDEX_CHECK_INTERVAL_MILLIS = 2000;
+
+  /** The score of a retained index stays above that of a single request for this long. */
+  private static final long MAX_INDEX_CHECK_INTERVAL_MILLIS = 24_000;
+
+  /** One more fresh segment costs this many scans about as much as a merge and its indexes. */
+  private static final int SCANS_PER_FRESH_MERGE = 50;
+
+  private static final long MAX_FRESH_MERGE_INTERVAL_MILLIS = 4000;
   private static final int MODEL_SIZE_DIVISOR = 20;
 
   /** Segments below this size are always merged; above it, sizes grow by the merge ratio. */
@@ -193,6 +203,8 @@ public final class ShardMaintenance {
 
   private void buildIndexesInUse(List<FileSet> replacedSets, FileSet newSet) {
     if (isIndexedInBackground(newSet)) {
+      // Few scans may have read the replaced sets, so the next check must come soon.
+      shard.indexCheckIntervalMillis = 0;
       Map<IndexType, Float> scoreByType = IndexBuilder.findIndexesInUse(listSegments(replacedSets));
       buildIndexes(newSet, scoreByType);
     }
@@ -201,10 +213,20 @@ public final class ShardMaintenance {
   private void mergeSmallSets() {
     // A pending switch gets the budget first, and may replace the inputs anyway.
     boolean isSwitchPending = shard.getView(table.getLatest(), true).hasReplacedFiles();
+    long nowMillis = table.getClock().millis();
+    boolean isFreshMergeDue =
+        shard.scansSinceFreshMerge.get() >= SCANS_PER_FRESH_MERGE
+            || Math.abs(nowMillis - shard.lastFreshMergeMillis) >= MAX_FRESH_MERGE_INTERVAL_MILLIS;
     for (List<FileSet> inputs : planMerges(shard.listScannedSets())) {
-      if (inputs.getFirst().isFresh()
-          || countRows(inputs) < SegmentLoader.SMALL_SEGMENT_ROWS
-          || (!isSwitchPending && tryAcquireBudget(inputs))) {
+      boolean isFresh = inputs.getFirst().isFresh();
+      if (isFresh
+          ? isFreshMergeDue
+          : countRows(inputs) < SegmentLoader.SMALL_SEGMENT_ROWS
+              || (!isSwitchPending && tryAcquireBudget(inputs))) {
+        if (isFresh) {
+          shard.scansSinceFreshMerge.set(0);
+          shard.lastFreshMergeMillis = nowMillis;
+        }
         runThrottled(countRows(inputs), () -> mergeSets(inputs));
       }
     }
@@ -300,7 +322,7 @@ public final class ShardMaintenance {
     long nowMillis = table.getClock().millis();
     if (columns.isEmpty()
         || (wasWarm
-            ? Math.abs(nowMillis - shard.lastIndexCheckMillis) < INDEX_CHECK_INTERVAL_MILLIS
+            ? Math.abs(nowMillis - shard.lastIndexCheckMillis) < shard.indexCheckIntervalMillis
             : shard.hasRecentQuery())) {
       return true;
     }
@@ -318,6 +340,11 @@ public final class ShardMaintenance {
       indexedRowCount += prefetchIndexes(set, modelSets, wasWarm) ? set.getEstimatedRowCount() : 0;
     }
     shard.lastIndexCheckMillis = nowMillis;
+    shard.indexCheckIntervalMillis =
+        Math.clamp(
+            indexedRowCount > 0 || modelSets.isEmpty() ? 0 : 2 * shard.indexCheckIntervalMillis,
+            MIN_INDEX_CHECK_INTERVAL_MILLIS,
+            MAX_INDEX_CHECK_INTERVAL_MILLIS);
     return true;
   }
 
