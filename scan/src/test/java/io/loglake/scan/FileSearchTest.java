@@ -7,6 +7,8 @@ import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
 import io.loglake.core.table.DataFile;
+import io.loglake.core.table.DeletionVector;
+import io.loglake.core.table.KeyState;
 import io.loglake.core.table.Shard;
 import io.loglake.core.table.TableChange.Operation;
 import io.loglake.core.table.TableSchema;
@@ -20,12 +22,18 @@ import io.loglake.engine.memory.SimpleQueryContext;
 import io.loglake.engine.plan.Expression;
 import io.loglake.engine.plan.PlanNode;
 import io.loglake.format.DataFileReader;
+import io.loglake.format.DeletionVectors;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -180,6 +188,48 @@ class FileSearchTest {
     compareEachShard(plan);
     compareEachShard(
         new PlanNode.Project(plan, List.of(PLANS.column("event_time"), PLANS.column("url"))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSearchableConditions")
+  void omitsDeletedRowsFromSearchesAndLookups(Expression condition) {
+    Map<String, DeletionVector> vectors = new HashMap<>();
+    List<Batch> liveRows = new ArrayList<>();
+    for (int index = 0; index < allRows.size(); index++) {
+      DataFile file = table.getSnapshot().files().get(index);
+      BitSet positions = new BitSet();
+      new Random(index).ints(file.rowCount() / 2, 0, (int) file.rowCount()).forEach(positions::set);
+      vectors.put(
+          file.path(),
+          DeletionVectors.writeVector(
+              table.store, UUID.randomUUID() + ".parquet", file, positions, 0));
+      positions.flip(0, (int) file.rowCount());
+      liveRows.add(
+          allRows.get(index).gather(positions.stream().toArray(), positions.cardinality()));
+    }
+    var snapshot =
+        new TestTable.Snapshot(
+            SCHEMA,
+            1,
+            0,
+            table.getSnapshot().files(),
+            new KeyState(1, vectors, List.of(), List.of()));
+    PlanNode rows = PLANS.scan(List.of(condition));
+    Object key =
+        TestTable.executeGeneric(rows, allRows).stream()
+            .map(List::getFirst)
+            .filter(Objects::nonNull)
+            .findAny()
+            .orElse(0L);
+    for (PlanNode plan :
+        List.of(
+            rows,
+            new PlanNode.Project(rows, List.of(PLANS.column("event_time"))),
+            PLANS.scan(List.of(PLANS.compare(SCHEMA.columns().getFirst().name(), "=", key))))) {
+      table.restartService();
+      assertThat(TestTable.countRows(table.execute(plan, snapshot, ONE_SHARD)))
+          .isEqualTo(TestTable.countRows(TestTable.executeGeneric(plan, liveRows)));
+    }
   }
 
   private static void compareEachShard(PlanNode plan) {
