@@ -71,6 +71,7 @@ final class ChangeBenchmark {
   private final int partitionCount;
   private final Random random;
   private final long tableId;
+  private final boolean comparesTables;
 
   /** By order; negated while it is deleted. */
   private final int[] versions;
@@ -84,7 +85,13 @@ final class ChangeBenchmark {
   private record Probe(long offset, long acknowledgedNanos, boolean isMeasured) {}
 
   ChangeBenchmark(
-      IngestCluster cluster, Figures figures, int keyCount, int partitionCount, long seed) {
+      IngestCluster cluster,
+      Figures figures,
+      int keyCount,
+      int partitionCount,
+      long seed,
+      boolean comparesTables) {
+    this.comparesTables = comparesTables;
     this.cluster = cluster;
     this.figures = figures;
     this.partitionCount = partitionCount;
@@ -93,7 +100,9 @@ final class ChangeBenchmark {
     probesByPartition =
         Stream.<Queue<Probe>>generate(ConcurrentLinkedQueue::new).limit(partitionCount).toList();
     orders = new OrderTable(cluster, keyCount);
-    orders.createTable("plain", Map.of("source", "none"));
+    if (comparesTables) {
+      orders.createTable("plain", Map.of("source", "none"));
+    }
     tableId =
         orders.createTable(
             "keyed",
@@ -112,7 +121,9 @@ final class ChangeBenchmark {
       for (int round = 0; round < roundCount; round++) {
         measureReplacement();
       }
-      compareUpdates(client);
+      if (comparesTables) {
+        compareUpdates(client);
+      }
       long startNanos = System.nanoTime();
       Duration total = warmUp.plus(duration.multipliedBy(roundCount));
       CompletableFuture<Void> production =
@@ -171,6 +182,10 @@ final class ChangeBenchmark {
   /** Sends each query to both tables, in alternating order. */
   private void compareQueries(SqlClient client, long endNanos, Figures results)
       throws SQLException {
+    if (!comparesTables) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(endNanos - System.nanoTime()));
+      return;
+    }
     Map<String, DoubleSummaryStatistics> millisByQuery = new HashMap<>();
     for (List<String> tables = List.of("plain", "keyed");
         System.nanoTime() - endNanos < 0 || millisByQuery.isEmpty();

@@ -173,6 +173,12 @@ public final class IngestCommand implements Callable<Integer> {
   @Option(names = "--no-compaction", description = "Skip the backlog rounds with compaction.")
   private boolean skipsCompaction;
 
+  @Option(
+      names = "--no-comparison",
+      description =
+          "Skip the queries, the UPDATE and the table without a key of the scenario changes.")
+  private boolean skipsComparison;
+
   @Option(names = "--json", description = "Print the figures as JSON.")
   private boolean isJson;
 
@@ -299,7 +305,7 @@ public final class IngestCommand implements Callable<Integer> {
         addMemory(cluster, figures);
       }
       case CHANGES -> {
-        new ChangeBenchmark(cluster, figures, keyCount, partitionCount, seed)
+        new ChangeBenchmark(cluster, figures, keyCount, partitionCount, seed, !skipsComparison)
             .measureChanges(recordsPerSecond, warmUp, duration, roundCount);
         addMemory(cluster, figures);
       }

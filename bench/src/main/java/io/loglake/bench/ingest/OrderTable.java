@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
 final class OrderTable {
   private static final int ORDERS_PER_USER = 10;
   private static final long ROWS_PER_FILE = 3_500_000;
-  private static final int WRITER_THREAD_COUNT = 4;
+  private static final long HEAP_BYTES_PER_THREAD = 1L << 30;
   private static final long TIME_RANGE_MILLIS = Duration.ofHours(12).toMillis();
 
   /** Above the offsets that statements assign. */
@@ -100,7 +100,12 @@ final class OrderTable {
     int fileCount = Integer.highestOneBit((int) (2 * Math.ceilDiv(keyCount, ROWS_PER_FILE) - 1));
     int width = Buckets.BUCKET_COUNT / fileCount;
     List<DataFile> files;
-    try (ExecutorService threads = Executors.newFixedThreadPool(WRITER_THREAD_COUNT)) {
+    int threadCount =
+        Math.clamp(
+            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD,
+            1,
+            Runtime.getRuntime().availableProcessors());
+    try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
       files =
           IntStream.range(0, fileCount)
               .mapToObj(
