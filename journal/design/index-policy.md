@@ -55,3 +55,53 @@ The first version budgeted all optional indexes, with a minimum of 10% of the ti
 
 So row bitmaps, run, span, value and token indexes and time ranks can displace a column, as before: they save more than its disk read costs. That also holds on a standby, once scans read them there.
 The policy was not measured by itself with smaller caches or on the history benchmark. That benchmark ran worse on a build that had its first version among other changes; the cause was not isolated.
+
+## Builds yield to scans
+
+**Problem.** On 108 and 216 real nodes the budgeted indexes [gained nothing](peak-after-the-redesign.md): 122 scans/s with them, and 130 to 145 without. Their builds took 7 to 12% of a core on average,
+and 20 to 40% on the nodes that held the queue of all clients. Builds ran in the order of arrival, at the priority of scans, and held the permit that merges need.
+
+| Change | Why |
+|---|---|
+| A build that takes over three scans to amortize runs in steps of 2 ms: freely while no scan waits, else in 5% of the cores | A burst on one node delays every scan of the cluster |
+| 1.5% while the node loads shards, compiles, or has 1.5 times the median backlog | Not 0: a node that is always slow needs its indexes most |
+| The shortest payback goes first, and a build that no scan has requested for 10 s waits for its next request | With pacing the queue is minutes long, and a chain index is often replaced while it waits |
+| While scans queue, the payback must be under two minutes | Requests added up without decay, so a rarely scanned shard got every index in the end |
+| Standbys get no costly index in advance | They had no requests, so the next plan dropped them |
+| The budget shrinks at once, and grows with a half-life of a minute | Each shard that came and went had caused the same builds again |
+
+Cheap indexes are not paced, because they repay their build within the scans that are already queued.
+
+**These changes were not measured one by one, nor together against the old policy.** Their effect is on the long tail, which one node does not have. In `bench query-node`, the maintenance threads took 11 to 15% of a core
+before and after, because builds use their 5% of two cores for minutes instead of finishing in bursts. On a machine with a load average of 90, half of the budget was still empty after 160 s.
+
+## The node benchmark
+
+It overstated the indexes because it had 4 GB for ten shards, no level-1 merges, and reported only the tasks' CPU time of its last 40 s. It now has the memory of a `blob,query` node less ten standby shards,
+merges one shard to level 2 every two minutes, and prints the CPU time of the whole process for each 20 s. One run at a load average of 30, with the chain index of 94b778d7:
+
+| Until second | 20 | 40 | 60 | 80 | 100 | 120 | 140 | 160 |
+|---|---|---|---|---|---|---|---|---|
+| Process, ms a scan | 929 | 50 | 22 | 13.4 | 11.8 | 10.9 | 10.5 | 9.5 |
+| Of which scan threads | 185 | 20 | 11.1 | 9.4 | 8.6 | 8.2 | 7.9 | 7.2 |
+| Budget (MiB) | 1,513 | 895 | 778 | 828 | 810 | 605 | 827 | 860 |
+
+Real nodes had 9 ms of scan threads and a budget of 0.5 to 0.9 GB at that time. The benchmark still gives 190 to 210 scans/s for two cores where the cluster had 122: it has no kernel and tunnel time (20% of a core), no steal (9%),
+no idle time behind other nodes (10 to 30%), and scans no standby shard. So it predicts the CPU time of a scan, and not the rate. Its coordinator also loaded shards for hedges during the cold start of that run, which it no longer can.
+
+## What a byte buys
+
+Paired runs of one class each at a load average of 90 to 120, one run each, so the times are higher than on a real node. The gain is for a scan of the reference mix.
+
+| Index | MiB for ten shards | Gain (ms) | For 100 MiB |
+|---|---|---|---|
+| Range index of top lists | 26 | 0.22 | 0.85 |
+| Range index of campaigns by event type; by page | 22; 36 | 0.07; 0.07 | 0.3; 0.2 |
+| Range index of a channel by event type; by page | 72; 146 | 0.20; 0.14 | 0.28; 0.09 |
+| [Postings](lanes-chains-and-postings.md#postings-of-two-bytes) | 180 | 0.38 | 0.21 |
+| Time order of top lists | 105 | 0.17 | 0.16 |
+
+The range indexes had been built for only about half of the large segments, the newest. Those by region and by minute saved 0 to 15% of their reports, and the policy built few of them.
+Each of these repays its build, so none was deleted. The time order's estimate was twice its gain, and was lowered. Segments under 100,000 rows no longer get a range index: its builds there were 3.6% of the reports' CPU time, on scan threads.
+
+Not built: range indexes that share their entries with the covering index. By their layout that would save about 45% of their bytes, which is worth about 1.5% of a scan.

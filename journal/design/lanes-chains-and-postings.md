@@ -77,6 +77,26 @@ The planner's first rule compared the counts of two trees only when the best tre
 
 An entry is 6 or 7 bytes in row order. Sorting by time would save the scan of a cut segment's list, which takes about 0.1 ms a node.
 
+## Postings of two bytes
+
+**Problem.** With two copies of each shard, a real node has almost no budget, so the 530 MiB of postings never existed there. The run path that served instead kept a run index and bitmaps of the category, 10 MiB a shard and outside the budget.
+
+A posting is now the distance to the previous row in 12 bits, and one of the 14 most frequent step codes or "other" in 4. Times are read only where a bound may cut the run, and for units that have the first two steps.
+A segment without postings finds the same rows by a scan of the column, so the path needs no index and no other path builds one.
+
+| Category funnels, paired in one run at a load average of 120 | MiB for ten shards | Shortest range (ms) | Mean (ms) |
+|---|---|---|---|
+| Run path, with its run index and bitmaps | about 100 | 2.8 | 12.9 |
+| Posting path, by column scans | 0 | 3.5 | 13.3 |
+| Posting path, with postings | 180 | 1.9 | 5.7 |
+
+The old postings were not paired with the new ones. In separate runs they took 1.2 to 1.5 ms for ranges under 700 s, and the new ones 1.1 to 2.0.
+
+- The first version read each posting's run record and step code before it tested the time, and took twice as long for short ranges. It now drops rows by the runs' one-byte time ranks first.
+- **Wrong guess: the scan would beat the run path.** It is bound by memory at 0.25 ns a row, and late rows keep half of a cut segment's runs in the range.
+- The run index was still built at first. One segment with mixed runs sent about a third of the grouped funnels to the run path, as did every stripe. The path now finds the group of each row.
+- Reading the "other" codes is 17% of the path. Classes by hash for the rare codes could save two thirds of that, which is 0.3% of a scan, and were not built.
+
 ## Memory
 
 MiB on the node of 96 million rows: chains 219, postings 527, lanes by key 413 and by run 341, span index and step ranks 140. That is 18 bytes a row, where 12 were planned. The common budget drops the least valuable first.

@@ -76,6 +76,23 @@ The profile is flat. A report on a few campaigns takes 0.5 to 0.75 ms for the sh
 Reports that nobody has asked before gain nothing. On `no-sessions` and `visitors`, the profile of the `tuning` and `combined` reports has no method of the kernel above 4%, and nothing was changed there.
 A measure on a column with few NULLs gets no range index, because its copy would take 8 bytes a row.
 
+## Without a budget
+
+On real nodes reports were 19% of the samples, mostly without range indexes. With no budget, `bench query-node` splits their kernel as follows (one profile):
+
+| Work | Share |
+|---|---|
+| Copying and counting the pages or event types of rows | 26% |
+| Searching the times of cut entries | 13% |
+| Selecting and adding values | 12% |
+| Testing the marks of all entries | 10% |
+| Block lookups and the index policy | 9% |
+| The sort by key; counting entries of one group | 5%; 4% |
+
+Only the marks had a cheap fix: a segment inside the range skips them, and two marks decide most other entries. By these shares that saves at most 7%; it was not timed by itself.
+Outside the kernel, `PathSelector` looked up every block of every scan to rule out streaming, which was 1.1% of a real node's samples. It now stops at the shard's row count.
+**So the reports are not much cheaper.** The rest needs memory for stored results, at [0.1 to 0.3 ms a scan for 100 MiB](index-policy.md#what-a-byte-buys), or the prototype's layers.
+
 ## Tests
 
 `RangeIndexDifferentialTest` repeats nine shapes until their indexes exist, and compares with plain loops after late rows, deletions, merges, schema changes, evictions and a new numbering of the keys.

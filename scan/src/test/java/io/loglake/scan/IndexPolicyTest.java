@@ -28,6 +28,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,7 @@ class IndexPolicyTest {
   private static final class TestType implements IndexType {
     final Queue<Thread> buildThreads = new ConcurrentLinkedQueue<>();
     double bytesPerRow = 2;
+    Semaphore permits = new Semaphore(Integer.MAX_VALUE);
     long stepCpuNanos;
     boolean isFailing;
     boolean needsScanMemory;
@@ -67,6 +70,7 @@ class IndexPolicyTest {
     @Override
     public Block buildBlock(SegmentReader reader) {
       buildThreads.add(Thread.currentThread());
+      permits.acquireUninterruptibly();
       if (isFailing) {
         throw new IllegalStateException("The segment does not suit the index");
       }
@@ -190,6 +194,27 @@ class IndexPolicyTest {
     assertThat(polls.getCount()).isZero();
   }
 
+  @Test
+  void postponesQueuedBuildUntilItsNextRequest() {
+    createTable(SegmentLoader.SMALL_SEGMENT_ROWS + 1000);
+    TestType blocking = new TestType();
+    blocking.permits = new Semaphore(0);
+    TestType queued = new TestType();
+    // The builds of one segment run one at a time.
+    IntStream.range(0, BREAK_EVEN_SCAN_COUNT).forEach(_ -> runScan(blocking));
+    while (!blocking.permits.hasQueuedThreads()) {
+      Thread.onSpinWait();
+    }
+    IntStream.range(0, BREAK_EVEN_SCAN_COUNT).forEach(_ -> runScan(queued));
+
+    table.advanceClock(Duration.ofSeconds(11));
+    blocking.permits.release();
+    table.awaitIndexBuilds();
+
+    assertThat(queued.buildThreads).isEmpty();
+    assertThat(requestIndex(queued, 2)).isTrue();
+  }
+
   private void createTable(int rowCount) {
     table =
         new TestTable(
@@ -216,19 +241,23 @@ class IndexPolicyTest {
    * Runs scans, each after the builds of the one before, and returns whether the last has a hit.
    */
   private boolean requestIndex(IndexType type, int scanCount) {
-    TableCache cache = table.service.getCache().getTable(table.getSnapshot());
     boolean isHit = false;
     for (int scan = 0; scan < scanCount; scan++) {
-      try (DictionaryLease dictionaries = cache.leaseDictionaries();
-          SegmentReader reader =
-              cache
-                  .getView(table.getSnapshot(), Shard.of(BucketRange.ALL))
-                  .openReaders(List.of(), TimeRange.ALL, new RepeatedScan(dictionaries))
-                  .getFirst()) {
-        isHit = reader.requestIndex(type) != null;
-      }
+      isHit = runScan(type);
       table.awaitIndexBuilds();
     }
     return isHit;
+  }
+
+  private boolean runScan(IndexType type) {
+    TableCache cache = table.service.getCache().getTable(table.getSnapshot());
+    try (DictionaryLease dictionaries = cache.leaseDictionaries();
+        SegmentReader reader =
+            cache
+                .getView(table.getSnapshot(), Shard.of(BucketRange.ALL))
+                .openReaders(List.of(), TimeRange.ALL, new RepeatedScan(dictionaries))
+                .getFirst()) {
+      return reader.requestIndex(type) != null;
+    }
   }
 }

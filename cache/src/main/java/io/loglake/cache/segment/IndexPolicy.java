@@ -37,7 +37,7 @@ public final class IndexPolicy implements AutoCloseable {
   /** The least {@link #computePayback} of a costly build while scans queue: about two minutes. */
   private static final float MIN_BUSY_PAYBACK = 0.75f;
 
-  /** A queued costly build is dropped if no scan has requested it for this long. */
+  /** A queued costly build waits for its next request if the last one is this old. */
   private static final long MAX_REQUEST_AGE_MILLIS = 10_000;
 
   private final Clock clock;
@@ -200,7 +200,7 @@ public final class IndexPolicy implements AutoCloseable {
       buildIndexes(build, checkpoint);
       checkpoint.run();
     } else {
-      cancelPenalty(build.segment(), build.getType());
+      raiseScanCount(build.segment(), build.getType(), getMinScanCount(build.getType()));
     }
   }
 
@@ -211,7 +211,8 @@ public final class IndexPolicy implements AutoCloseable {
         IndexBuilder.buildIndexes(
             segment,
             Maps.toMap(build.types(), _ -> requested == null ? 0 : requested.score),
-            refused -> cancelPenalty(segment, refused),
+            // Earlier builds of the queue may have filled the budget, which the next plan can free.
+            refused -> raiseScanCount(segment, refused, 0),
             checkpoint)) {
       demandByHash
           .asMap()
@@ -221,15 +222,15 @@ public final class IndexPolicy implements AutoCloseable {
     }
   }
 
-  /** Earlier builds of the queue may have filled the budget, which the next plan can free. */
-  private void cancelPenalty(Segment segment, IndexType type) {
+  /** Cancels the penalty of a queued build that did not run. */
+  private void raiseScanCount(Segment segment, IndexType type, float minScanCount) {
     demandByHash
         .asMap()
         .computeIfPresent(
             computeHash(segment, type),
             (_, demand) ->
                 new Demand(
-                    Math.max(0, demand.scanCount),
+                    Math.max(minScanCount, demand.scanCount),
                     demand.score,
                     demand.timeMillis,
                     demand.needsScanMemory));

@@ -93,7 +93,7 @@ public interface QueryContext {
     PATH_FUNNEL("funnel kernel"),
     PATH_FUNNEL_ROWS("funnel row by row"),
     PATH_FUNNEL_LANES("funnel through a lane index"),
-    PATH_FUNNEL_POSTINGS("funnel through a posting index"),
+    PATH_FUNNEL_POSTINGS("funnel through postings"),
     PATH_FUNNEL_STATES("funnel events sent to a merge"),
     PATH_AGGREGATE("aggregate kernel"),
     PATH_GROUP_BOUNDS("bounds of the largest groups for a second scan"),
