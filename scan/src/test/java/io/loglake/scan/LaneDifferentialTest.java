@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class LaneDifferentialTest {
   private static final int ROW_COUNT = 12_000;
   private static final int STEP_KIND_COUNT = 5;
+  private static final int CLOSE_PAIR_COUNT = 150;
   private static final int QUERY_COUNT = 60;
   private static final int MAX_REQUEST_COUNT = 2000;
   private static final Shard SHARD = Shard.of(BucketRange.ALL);
@@ -142,6 +143,14 @@ class LaneDifferentialTest {
     // More codes leave a slot fewer bits for its gap.
     int otherKindCount = List.of(1, 400, 3000).get(random.nextInt(3));
     boolean hasOutliers = random.nextBoolean();
+    // The two rows of these keys arrive apart and in any order, with times within a tick.
+    for (long key = keyCount; key < keyCount + CLOSE_PAIR_COUNT; key++) {
+      long time = startMillis + random.nextLong(600 * gapMillis);
+      for (int row = 0; row < 2; row++) {
+        long arrivalMillis = startMillis + random.nextLong(600 * gapMillis);
+        addRow(key, time + random.nextInt(3), key, random.nextInt(STEP_KIND_COUNT), arrivalMillis);
+      }
+    }
     while (rows.size() < ROW_COUNT) {
       long key = random.nextInt(8) == 0 ? 1 : random.nextInt(keyCount);
       long session = random.nextLong();
@@ -156,21 +165,16 @@ class LaneDifferentialTest {
             random.nextInt(4) == 0
                 ? STEP_KIND_COUNT + random.nextInt(otherKindCount)
                 : Long.numberOfTrailingZeros(random.nextLong()) % STEP_KIND_COUNT;
-        rows.add(
-            Arrays.asList(
-                key,
-                time,
-                session,
-                session & 3,
-                0L,
-                kind,
-                0L,
-                0L,
-                (long) rows.size(),
-                arrivalMillis));
+        addRow(key, time, session, kind, arrivalMillis);
       }
     }
     rows.sort(Comparator.comparingLong(row -> (Long) row.getLast()));
     rows.subList(ROW_COUNT, rows.size()).clear();
+  }
+
+  private void addRow(long key, long time, long session, long kind, long arrivalMillis) {
+    rows.add(
+        Arrays.asList(
+            key, time, session, session & 3, 0L, kind, 0L, 0L, (long) rows.size(), arrivalMillis));
   }
 }

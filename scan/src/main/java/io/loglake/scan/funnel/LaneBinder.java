@@ -38,6 +38,9 @@ final class LaneBinder {
   /** What lanes save for each row of a shard's segments; NaN before the first shard. */
   private double savedNanosPerRow = Double.NaN;
 
+  /** Whether the conditions or the groups varied within a run of the previous shard. */
+  private boolean isLastShardUnsuitable;
+
   private LaneBinder(
       ScanTask task,
       FunnelQuery query,
@@ -106,15 +109,19 @@ final class LaneBinder {
       return null;
     }
     SelectedRuns selected = SelectedRuns.trySelect(task, query, split, query.otherConditions);
+    if (selected == null) {
+      // One shard may have a mixed run by chance.
+      savedNanosPerRow = isLastShardUnsuitable ? 0 : savedNanosPerRow;
+      isLastShardUnsuitable = true;
+      return null;
+    }
+    isLastShardUnsuitable = false;
     if (chains == null && Double.isNaN(savedNanosPerRow)) {
       savedNanosPerRow =
-          selected == null
-              ? 0
-              : PathCosts.estimateLaneSaving(
-                      query, readers, needsRunLanes, selected.share(), spanIndexes)
-                  / Math.max(1, sumLongs(readers, SegmentReader::getEstimatedRowCount));
+          PathCosts.estimateLaneSaving(query, readers, needsRunLanes, selected.share(), spanIndexes)
+              / Math.max(1, sumLongs(readers, SegmentReader::getEstimatedRowCount));
     }
-    return selected != null && (chains != null || savedNanosPerRow > 0)
+    return chains != null || savedNanosPerRow > 0
         ? tryBindIndexes(split, chains, selected.bitmaps())
         : null;
   }
