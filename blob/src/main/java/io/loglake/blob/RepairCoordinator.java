@@ -8,6 +8,7 @@ import io.loglake.blob.BlobProtocol.StatRequest;
 import io.loglake.blob.BlobProtocol.StatResponse;
 import io.loglake.core.BackgroundThreads;
 import io.loglake.core.Futures;
+import io.loglake.core.ErrorCode;
 import io.loglake.core.LogLakeException;
 import io.loglake.core.cluster.AbsenceTracker;
 import io.loglake.core.cluster.NodeContext;
@@ -114,6 +115,12 @@ final class RepairCoordinator implements AutoCloseable {
 
   /** Returns this node's markers, and those of its objects for which {@code node} is a target. */
   ObjectList listShare(NodeInfo node) throws IOException {
+    // Among no other nodes, every object would belong to the share of the caller.
+    if (placement.getNodes().isEmpty()) {
+      throw new LogLakeException(
+          ErrorCode.UNAVAILABLE,
+          "The blob node has not read the membership yet: nodeId=" + context.nodeId());
+    }
     // A disk that catches up during the listing must not vouch for it, so the state is read first.
     DiskState state = disk.getState();
     Placement current = placement.withNode(node);
