@@ -71,7 +71,10 @@ final class BlobCluster implements AutoCloseable {
   /** The nodes in this map do not see the properties of {@code catalog}. */
   final Map<Integer, Map<String, String>> stalePropertiesByIndex = new ConcurrentHashMap<>();
 
-  private final Membership membership = createMembership(() -> catalog.properties);
+  /** The nodes that have started, but have not read the membership yet. */
+  final Set<Integer> indexesWithoutMembership = ConcurrentHashMap.newKeySet();
+
+  private final Membership membership = createMembership(() -> nodes, () -> catalog.properties);
   final MeterRegistry meterRegistry = new SimpleMeterRegistry();
   final BlobObjectStore store = new BlobObjectStore(membership, client, "", meterRegistry);
 
@@ -80,11 +83,12 @@ final class BlobCluster implements AutoCloseable {
     settings.put("catalog.witness_directory", directory.toString());
   }
 
-  private Membership createMembership(Supplier<Map<String, String>> properties) {
+  private Membership createMembership(
+      Supplier<List<NodeInfo>> visibleNodes, Supplier<Map<String, String>> properties) {
     return new Membership() {
       @Override
       public List<NodeInfo> getNodes() {
-        return nodes;
+        return visibleNodes.get();
       }
 
       @Override
@@ -121,7 +125,9 @@ final class BlobCluster implements AutoCloseable {
     disks.put(index, disk);
     attributesByIndex.put(index, disk.getNodeAttributes());
     Membership view =
-        createMembership(() -> stalePropertiesByIndex.getOrDefault(index, catalog.properties));
+        createMembership(
+            () -> indexesWithoutMembership.contains(index) ? List.of() : nodes,
+            () -> stalePropertiesByIndex.getOrDefault(index, catalog.properties));
     runningNodes.put(
         index,
         new RunningNode(server, BlobService.start(context, disk, catalog, view, server, client)));

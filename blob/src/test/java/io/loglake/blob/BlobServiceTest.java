@@ -375,6 +375,29 @@ class BlobServiceTest {
   }
 
   @Test
+  void copiesNothingFromAPeerThatHasNotReadTheMembership() throws Exception {
+    cluster.settings.put("blob.repair_delay", "1h");
+    cluster.startNodes(7);
+    cluster.waitUntilCaughtUp();
+    writeObjects("t", 40);
+    waitUntil(
+        () ->
+            expectedObjects.keySet().stream()
+                .allMatch(path -> cluster.listHolders(path).size() == 3));
+    List<String> foreignPaths =
+        expectedObjects.keySet().stream()
+            .filter(path -> !cluster.listHolders(path).contains(0))
+            .toList();
+    cluster.indexesWithoutMembership.addAll(List.of(1, 2, 3, 4, 5, 6));
+
+    cluster.stopNode(0);
+    cluster.startNode(0);
+    waitUntil(() -> cluster.getService(0).findWaitReason().isEmpty());
+
+    assertThat(foreignPaths).isNotEmpty().noneMatch(path -> cluster.listHolders(path).contains(0));
+  }
+
+  @Test
   void copiesAnObjectWithOneReplicaBeforeOthers() throws Exception {
     // At this rate, the queue of node 0 stays full for an hour.
     cluster.settings.put("blob.repair_rate", "16");
