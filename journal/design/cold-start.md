@@ -46,6 +46,33 @@ Single compilations took up to 3 s, because each index builder inlined block all
 The tail of the first row appears when most sessions have finished four scans, which suggests that the others waited in the short level. The three differences were not run apart.
 What remains is compilation: C2 took a third of the CPU in the first minute. A third of its time after the warm-up went to methods that it had compiled before, and no method had over 4%.
 
+### Higher thresholds for the optimizing compiler
+
+On `bench query-node` with 300 clients, a cold node spent 80 core-seconds in C2, against 8 on loads from pages, 2 on stored segments and 9 on required indexes. So a cold stored load takes 24 ns a row, and is the smallest part.
+C2 ran 7,900 compilations in 90 s, and no method had 2% of their time.
+
+Fourteen variants ran side by side, each on two cores of a quiet machine and after the server's 30 s of warm-up. Each cell has three runs, in which the variants changed cores.
+
+| Variant | Scans in the first 60 s | Scans/s in seconds 70 to 100 | Compilers' elapsed time (s) |
+|---|---|---|---|
+| Defaults | 1,810; 2,200; 2,630 | 97, 121, 119 | 158, 150, 149 |
+| Without the warm-up | 800; 1,000; 1,100 | 75, 94, 87 | 151, 144, 147 |
+| C2 at the priority of scans | 1,510; 1,970; 2,760 | 117, 127, 121 | 200, 206, 199 |
+| 22 more patterns that are not inlined | 1,940; 2,200; 2,130 | 113, 130, 129 | 153, 146, 146 |
+| Fourfold invocation thresholds | 1,980; 2,010; 2,340 | 123, 118, 113 | 117, 117, 112 |
+| **Fourfold thresholds of invocations and loops (kept)** | **2,080; 3,230; 3,060** | **110, 124, 111** | **103, 102, 98** |
+| Tenfold, but the default minimum of invocations | 2,380; 3,320; 3,170 | 110, 111, 123 | 72, 71, 70 |
+| Fourfold, and C2 at the priority of scans | 2,190; 2,990; 3,460 | 111, 123, 126 | 120, 135, 116 |
+| Fourfold, and those patterns | 2,310; 2,320; 3,320 | 118, 113, 131 | 97, 97, 93 |
+| Fourfold, `InlineSmallCode=1200` | 2,340; 3,980; 2,310 | 122, 133, 113 | 83, 82, 84 |
+| Fourfold, one C2 thread | 2,300; 2,890; 3,050 | 115, 115, 109 | 91, 91, 89 |
+| Fourfold, `TypeProfileLevel=0` | 2,600; 3,470; 3,200 | 104, 113, 119 | 102, 100, 95 |
+| Fourfold, `-UseProfiledLoopPredicate` | 1,820; 3,670; 3,200 | 110, 143, 131 | 108, 99, 94 |
+| Fourfold, no uncommon traps | 1,710; 2,210; 2,100 | 48, 96, 42 | 81, 86, 77 |
+
+The fourfold thresholds won each run by 15 to 47%. No addition is beyond the noise, and several may cost speed later. **They did not shorten the cold start of 216 nodes**, which waits for its slowest machines:
+in its first 30 s a node gave 47% of a core to the kernel, 43 to C2 and 28 to scans. See [background-loads.md](background-loads.md#on-216-nodes).
+
 ## Old files
 
 Each commit listed and covered a shard's whole history, each scan opened a reader per segment, prefetch filled both tiers, and the shard count doubled with the rows.
