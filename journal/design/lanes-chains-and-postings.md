@@ -95,6 +95,7 @@ The old postings were not paired with the new ones. In separate runs they took 1
 - The first version read each posting's run record and step code before it tested the time, and took twice as long for short ranges. It now drops rows by the runs' one-byte time ranks first.
 - **Wrong guess: the scan would beat the run path.** It is bound by memory at 0.25 ns a row, and late rows keep half of a cut segment's runs in the range.
 - The run index was still built at first. One segment with mixed runs sent about a third of the grouped funnels to the run path, as did every stripe. The path now finds the group of each row.
+- Its cost on other tables is not established. In one run each of seven `no-sessions` funnels with and without the path, a shape that it does not serve differed threefold.
 - Reading the "other" codes is 17% of the path. Classes by hash for the rare codes could save two thirds of that, which is 0.3% of a scan, and were not built.
 
 ## Memory
