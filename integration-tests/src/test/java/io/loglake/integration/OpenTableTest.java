@@ -252,6 +252,29 @@ class OpenTableTest {
   }
 
   @Test
+  void omitsReplacedRowsOfATableWithAPrimaryKey() {
+    runScript(
+        """
+        sql.execute("CREATE TABLE open_keyed (id BIGINT PRIMARY KEY, version BIGINT)")
+        sql.execute("INSERT INTO open_keyed SELECT id, 0 FROM generate_series(1, 5000) AS ids (id)")
+        expected_rows = {}
+        for statement in [
+                "UPDATE open_keyed SET version = 1 WHERE id % 100 = 1",
+                "INSERT INTO open_keyed VALUES (1, 2), (2, 2), (5001, 2) ON CONFLICT (id) DO UPDATE SET version = excluded.version",
+                "DELETE FROM open_keyed WHERE id % 1000 = 1"]:
+            sql.execute(statement)
+            snapshot_id = catalog.load_table("public.open_keyed").current_snapshot().snapshot_id
+            expected_rows[snapshot_id] = sql.execute("SELECT id, version FROM open_keyed ORDER BY id").fetchall()
+        table = catalog.load_table("public.open_keyed")
+        assert [len(rows) for rows in expected_rows.values()] == [5000, 5001, 4995]
+        assert any(task.delete_files for snapshot in table.snapshots() for task in table.scan(snapshot_id=snapshot.snapshot_id).plan_files())
+        for snapshot_id, expected in expected_rows.items():
+            rows = table.scan(snapshot_id=snapshot_id).to_arrow().sort_by("id").to_pylist()
+            assert [tuple(row.values()) for row in rows] == expected, snapshot_id
+        """);
+  }
+
+  @Test
   void assignsEachSchemaItsOwnId() {
     runScript(
         """
