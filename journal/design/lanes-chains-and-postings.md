@@ -5,6 +5,8 @@
 **Result: both are missed.** On one node with all indexes, a funnel costs 1.5 times less. With an index budget like that of a node in a cluster, which fits the chain index but not postings and most lanes, it is 1.3 times.
 On 30 real nodes at d3a0304e, before the [last three fixes](#with-a-full-budget), it was 417 against 480 ms, and builds and compilation took the difference: the scans a second did not rise.
 
+The lanes described here were [later replaced](rounded-lanes.md).
+
 ## Method
 
 `bench query-node` on a shared AMD EPYC (Zen 4) at a load average of 30 to 70 on 32 cores, where equal runs differ by up to 30%. So the variants ran *paired* in one process: the lowest bit of a range's start switched
