@@ -13,6 +13,7 @@ Thirty nodes have no [stripes](../../docs/internals/architecture.md#hot-keys) an
 | A standby got its required indexes only while no scan read it and the cache was under 85% full, which real nodes never are. It could even be ready without its older columns. Its first scans then built covering indexes, with 35 to 45% of a core for 10 to 20 s. | It copies the index types of the node's busiest shard before it is ready, and checks them again later. Budgeted indexes count as free memory. |
 | A replaced segment stayed for 20 s, with a request count that outranked the columns of standbys | It stays for the measured lag of the queries' snapshots plus 2.5 s. A fixed short time would add reloads exactly when a node is behind. |
 | Relays copied every remote load. A MB/s in and out costs these machines about 1.3% of a core in the kernel, and most late nodes of an outage moved 20 to 30. | The first call of a read of 128 KiB or more goes directly. Not measured: it needs over 96 nodes. |
+| Level-1 rows merged in memory with the stored segment before them, once they had half its size. Their compaction then undid that, so its rows were indexed three times. | They no longer merge with a stored segment of 250,000 rows or more. Found by reading, after merges and their indexes had taken 24% of a core for minutes after a cold start; not measured. |
 | Standbys merged their fresh segments every second for a quarter of the scans, and the disk tier was planned every 5 s although nothing was evicted | A merge waits for 50 scans or 4 s, and that plan for an eviction or a minute. By the profile, about 3% of a core; not measured. |
 
 ## Each change by itself

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.loglake.cache.segment.SegmentLoader;
 import io.loglake.cache.shard.FileSet;
 import io.loglake.cache.shard.ShardView;
+import io.loglake.cache.stored.SegmentEncoder;
 import io.loglake.core.table.BucketRange;
 import io.loglake.core.table.Buckets;
 import io.loglake.core.table.Column;
@@ -23,11 +24,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The files and segments of the time stripes of one hot key. */
 class StripeCacheTest {
@@ -53,6 +57,7 @@ class StripeCacheTest {
           plans.scan(List.of()),
           List.of(plans.column("kind"), plans.column("page")),
           List.of(Measure.of("count")));
+  private final Random random = new Random(1);
   private TestTable table;
   private long nextOffset;
 
@@ -72,6 +77,7 @@ class StripeCacheTest {
         IntStream.range(0, 4)
             .mapToObj(interval -> table.writeStoredFile(List.of(createRows(interval, 20_000))))
             .toList();
+    assertThat(files).allMatch(SegmentEncoder::hasSegment);
     table.commitChange(Operation.APPEND, files, List.of());
     List.of(0, 1, 3).forEach(index -> table.store.unreachablePaths.add(files.get(index).path()));
 
@@ -135,6 +141,28 @@ class StripeCacheTest {
     assertThat(getView(1).getFileSets()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 1"})
+  void mergesALargeStoredSegmentOnlyWithFilesThatStay(
+      int newerLevel, int expectedSetCount, @TempDir Path directory) {
+    table.close();
+    table = new TestTable(SCHEMA, directory, Map.of("cache.segment_rows", "100000"));
+    table.commitChange(
+        Operation.APPEND,
+        List.of(
+            table.writeStoredFile(List.of(createRows(1, 20_000))),
+            table.writeFile(newerLevel, List.of(createRows(1 + STRIPE_COUNT, 15_000)))),
+        List.of());
+    table.service.setOwnedShards(table.getSnapshot(), List.of(createStripe(1)));
+    IntStream.range(0, 3).forEach(_ -> countRows(1));
+
+    table.runMaintenance();
+    table.runMaintenance();
+
+    assertThat(getView(1).getFileSets()).hasSize(expectedSetCount);
+    assertThat(countRows(1)).isEqualTo(35_000);
+  }
+
   @Test
   void keepsItsRowsWhenCompactionChangesTheTimesOfFiles() {
     table.appendRows(createRows(0, 100));
@@ -183,7 +211,7 @@ class StripeCacheTest {
     for (int row = 0; row < rowCount; row++) {
       long timeMillis =
           START_MILLIS + interval * Shard.STRIPE_MILLIS + row * Shard.STRIPE_MILLIS / rowCount;
-      long payload = nextOffset * 0x9E3779B97F4A7C15L;
+      long payload = random.nextLong();
       rows.add(
           Arrays.asList(
               HOT_KEY,

@@ -64,6 +64,7 @@ public final class ShardMaintenance {
   public static final int MIN_SEGMENT_ROWS = 8192;
 
   private static final int MERGE_RATIO = 2;
+  private static final int LARGE_SEGMENT_DIVISOR = 8;
   private static final float AGE_PENALTY = 2;
   private static final int MAX_SEGMENTS_PER_ROUND = 2;
   private static final double MAX_PREFETCHED_SHARE = 0.6;
@@ -494,6 +495,7 @@ public final class ShardMaintenance {
         long weight = set.estimateWeight(table, shard.shard);
         if (weight > Math.max(MIN_SEGMENT_ROWS, MERGE_RATIO * inputWeight)
             || inputWeight + weight > table.getSegmentRows()
+            || wouldSoonBeSplit(inputs, set)
             || (!inputs.isEmpty()
                 && FileSet.shouldSeparateDays(
                     inputWeight + weight, inputs.getFirst().maxTimeMillis, set.maxTimeMillis))) {
@@ -517,6 +519,19 @@ public final class ShardMaintenance {
   private boolean isKeptStored(FileSet set) {
     return FileSet.isStoredAlone(set.files.getFirst(), shard.shard)
         && !table.isRecent(set.maxTimeMillis);
+  }
+
+  /**
+   * Returns whether {@code set} is a large stored segment and {@code newerSets} have a file of
+   * level 1. Its compaction would undo their merge, and all rows would be loaded and indexed again.
+   */
+  private boolean wouldSoonBeSplit(List<FileSet> newerSets, FileSet set) {
+    return set.files.size() == 1
+        && FileSet.isStoredAlone(set.files.getFirst(), shard.shard)
+        && set.getEstimatedRowCount() >= table.getSegmentRows() / LARGE_SEGMENT_DIVISOR
+        && newerSets.stream()
+            .flatMap(newer -> newer.files.stream())
+            .anyMatch(file -> file.level() == 1);
   }
 
   /** A merge would copy the many fresh rows of a hot key again and again within a minute. */
