@@ -83,3 +83,30 @@ In its first 40 s lookups took 31% of the node, the compiler 23% and scan thread
 
 **Wrong guess:** that all clients reconnect to the first node. After the restart the busiest of six coordinators had 28% of the queries, against an even 17%.
 A restart is a cold start with a backlog, and a cold start alone takes longer than the floor allows.
+
+## Third round
+
+`bench history --scans 300 --warmup 100s` on 32 cores, with the CPU time of each thread pool read from `/proc`. **One run each.** The host withheld very different amounts of CPU time, which changes the results more than any commit did.
+
+| Build | Withheld, s | Dashboard p99 | Ad hoc scans that fail | Idle cores | Dashboard p99 under 2 s from |
+|---|---|---|---|---|---|
+| 04129b54 | 1,045 | 3.7 s | 48% | 6.0 | 110 s |
+| The main branch before this round | 6 | 0.25 s | 25%, and 3 to 5% in the last 30 s | 5.6 | 90 s |
+| 5911f9c9: the first five changes below | 759 | 39 s | 73% | 6.8 | Never |
+| The same with twice the reservations and no limit for slow scans | 712 | 15 s | 61% | 6.7 | Never |
+
+**The regression of the second round does not exist on the main branch**: with a quiet host it repeats the 0.22 s of 04129b54, with fewer refusals. 04129b54 on a busy host is as bad as 48484696 was.
+So the cause was the host or the reverted sort of hot keys; those two were not separated. The deleted streaming, the 12 s wait and the index budget are all in the good run.
+
+**Wrong guess: old scans are refused for lack of CPU.** A sixth of the machine was idle meanwhile. In the third run, four of six nodes had 127 to 172 scans waiting for 33 to 41 MB of reservations, and ran 1.5 to 1.8 scan and load threads.
+A shard of 9 million rows reserves 4 to 22 MB, so about three scans were admitted at a time. Those nodes also counted 198 to 244 MB as the last day's working set in a tier of 165 MB, and shared passes half of the time.
+
+| Finding | Change | Its own gain |
+|---|---|---|
+| Until the cache is full, old scans counted as ordinary. They are a tenth of the first backlog's queries and most of its work. | They are limited in a coordinator's first minute if most scans read only the last day. | Not measured alone |
+| Lookups took 5.9 cores in the first minute and 1.5 later. The keys that let them skip a file loaded after 60 misses, behind all scans. | Stored keys load after about 4 misses, ahead of scans. | 4.2 and 4.3 cores, on the slower host |
+| A helper method of the vector prefix sum was not inlined, so its vectors were allocated: 1.2 of the 1.9% that the times took. | A scalar loop | Not measured alone |
+| The disk tier held local times, whose block is twice their stored size. A rare column was evicted before any plan could give it a file. | Local times have no disk value, and a rare column is planned at its first load. | Load threads took 1.0 to 1.7 cores instead of 2.7, with half as many finished old scans |
+| In the [whole day](whole-day.md), short costly scans waited as long as the largest. | They are ranked by their rows. | Not measured |
+| Reservations bound the concurrency. | They may add up to twice the memory. | The fourth run: a mean of 32 waiting scans a node instead of 110, at the same resident bytes |
+| The scores of shards that had left a node still counted as its working set, and old scans counted in the backlog that routes dashboards. | Neither counts, and old scans stay on owners. | Not measured alone |
