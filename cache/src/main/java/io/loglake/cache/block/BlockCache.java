@@ -69,12 +69,6 @@ public final class BlockCache implements AutoCloseable {
    */
   private static final float MIN_OLD_INDEX_SCORE = 32;
 
-  /**
-   * A scan references its blocks one after another, and some never, so exact reservations leave
-   * cores idle; see journal/design/old-scans.md.
-   */
-  private static final int ADMISSION_FACTOR = 2;
-
   private final Limits limits;
   private final Tier memory;
   private final Tier disk;
@@ -88,7 +82,7 @@ public final class BlockCache implements AutoCloseable {
   private final DiskTier diskTier;
   private final DiskWriteQueue diskWrites;
   private final BlockAdmission admission =
-      new BlockAdmission(() -> ADMISSION_FACTOR * getScanCapacityBytes(), System::nanoTime);
+      new BlockAdmission(this::getScanCapacityBytes, System::nanoTime);
   private final Counter diskWrittenBytes;
   private final Counter diskReadBytes;
   private final Counter evictedBytes;
