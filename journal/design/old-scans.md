@@ -94,6 +94,7 @@ A restart is a cold start with a backlog, and a cold start alone takes longer th
 | The main branch before this round | 6 | 0.25 s | 25%, and 3 to 5% in the last 30 s | 5.6 | 90 s |
 | 5911f9c9: the first five changes below | 759 | 39 s | 73% | 6.8 | Never |
 | The same with twice the reservations and no limit for slow scans | 712 | 15 s | 61% | 6.7 | Never |
+| d8be96a7: all changes below, with `--warmup 120s` | 495 | The overload guard tripped | 47% | 7.7 | 30 to 40 s, then never |
 
 **The regression of the second round does not exist on the main branch**: with a quiet host it repeats the 0.22 s of 04129b54, with fewer refusals. 04129b54 on a busy host is as bad as 48484696 was.
 So the cause was the host or the reverted sort of hot keys; those two were not separated. The deleted streaming, the 12 s wait and the index budget are all in the good run.
@@ -108,5 +109,11 @@ A shard of 9 million rows reserves 4 to 22 MB, so about three scans were admitte
 | A helper method of the vector prefix sum was not inlined, so its vectors were allocated: 1.2 of the 1.9% that the times took. | A scalar loop | Not measured alone |
 | The disk tier held local times, whose block is twice their stored size. A rare column was evicted before any plan could give it a file. | Local times have no disk value, and a rare column is planned at its first load. | Load threads took 1.0 to 1.7 cores instead of 2.7, with half as many finished old scans |
 | In the [whole day](whole-day.md), short costly scans waited as long as the largest. | They are ranked by their rows. | Not measured |
-| Reservations bound the concurrency. | They may add up to twice the memory. | The fourth run: a mean of 32 waiting scans a node instead of 110, at the same resident bytes |
+| Reservations bound the concurrency. | They may add up to twice the memory (d14bbe9d). **Reverted.** | The fourth run: a mean of 32 waiting scans a node instead of 110. The fifth collapsed. |
 | The scores of shards that had left a node still counted as its working set, and old scans counted in the backlog that routes dashboards. | Neither counts, and old scans stay on owners. | Not measured alone |
+
+**The fifth run collapsed.** Its dashboards had a p99 of 0.2 s from 30 to 40 s, which took 90 s before; that build also has higher compiler thresholds. Then their p99 rose by nearly a second each second, while few old scans were refused.
+Load threads took 3.5 cores and the cache's other threads 2.2, against 2.1 and 0.6 in the second run, and resident bytes reached 11%. By inference, the admitted scans evicted the last day, as in the original collapse.
+
+**What stands in the way of 300 scans/s.** Within the memory, too few old scans run; beyond it, they displace dashboards. A funnel references all segments of a shard at once.
+It would have to read a part of the shard's buckets at a time, or old rows would need smaller shards. A restart was not normal within 70 s in the second run, whose coordinators refused most dashboards. One billion rows have not been run.
