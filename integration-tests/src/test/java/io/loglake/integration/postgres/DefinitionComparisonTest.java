@@ -309,7 +309,7 @@ final class DefinitionComparisonTest {
         CREATE MATERIALIZED VIEW a_count AS SELECT count(*) FROM ids;
         ALTER TABLE visits RENAME TO sessions;
         COMMENT ON COLUMN sessions.amount IS 'In dollars'; GRANT SELECT, INSERT ON sessions TO dump_reader""");
-    String dump = dumpSchema(cluster.getSqlUrl());
+    String dump = dumpDefinitions("--schema=dump");
 
     cluster.execute("DROP SCHEMA dump CASCADE");
     Programs.run(List.of("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", cluster.getSqlUrl()), dump)
@@ -322,12 +322,17 @@ final class DefinitionComparisonTest {
             "CREATE MATERIALIZED VIEW dump.a_count",
             "COMMENT ON COLUMN dump.sessions.amount IS 'In dollars'",
             "GRANT SELECT,INSERT ON TABLE dump.sessions TO dump_reader");
-    assertThat(dumpSchema(cluster.getSqlUrl())).isEqualTo(dump);
+    assertThat(dumpDefinitions("--schema=dump")).isEqualTo(dump);
+    assertThat(dumpDefinitions("--table=dump.sessions"))
+        .contains("CREATE TABLE dump.sessions")
+        .doesNotContain("Keyed");
   }
 
-  private static String dumpSchema(String url) {
+  private static String dumpDefinitions(String selectionFlag) {
     String program = Programs.REPOSITORY_ROOT.resolve(".tools/postgres/bin/pg_dump").toString();
-    return Programs.run(List.of(program, "--schema-only", "--schema=dump", url), "")
+    return Programs.run(
+            List.of(program, "--schema-only", selectionFlag, TestCluster.getShared().getSqlUrl()),
+            "")
         .requireSuccess()
         .replaceAll("(?m)^\\\\(un)?restrict .*$", "");
   }

@@ -290,7 +290,11 @@ final class TokenSource implements TokenManager, PostgresParserConstants {
     boolean isKeyword =
         switch (word) {
           case "left", "right" -> !next.matches("(");
-          case "any", "some" -> cursor.peekLexeme(-2).matchesAny(COMPARISONS);
+          // The parenthesis ends OPERATOR(=).
+          case "any", "some" ->
+              cursor
+                  .peekLexeme(cursor.peekLexeme(-2).matches(")") ? -3 : -2)
+                  .matchesAny(COMPARISONS);
           case "all" ->
               previousKind != LIKE && previousKind != ILIKE && previousKind != NAMED_OPERATOR;
           case "by" -> previousKind == GROUP || previousKind == ORDER || previousKind == PARTITION;
