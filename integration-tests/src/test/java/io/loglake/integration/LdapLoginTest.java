@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.ModificationType;
 import io.loglake.core.cluster.Role;
@@ -141,6 +142,20 @@ final class LdapLoginTest {
   }
 
   @Test
+  void reportsThatAGroupRestoresARevokedRole() throws LDAPException, SQLException {
+    slapd.addUser("rita", PASSWORD, "analysts");
+    executeAs("rita", COUNT_SQL);
+
+    try (Connection admin = cluster.connect();
+        Statement statement = admin.createStatement()) {
+      statement.execute("REVOKE analysts FROM rita");
+      assertThat((Throwable) statement.getWarnings())
+          .hasMessageContaining("regains role \"analysts\" at its next login");
+    }
+    assertThat(executeAs("rita", "SELECT pg_has_role('analysts', 'member')")).containsExactly("t");
+  }
+
+  @Test
   void refusesAndLogsWrongAndEmptyPasswords() throws LDAPException, SQLException {
     slapd.addUser("bob", PASSWORD);
     assertSqlState("42501", () -> executeAs("bob", COUNT_SQL));
@@ -224,7 +239,14 @@ final class LdapLoginTest {
   void droppedUserStaysDroppedUntilItsNextLogin() throws LDAPException, SQLException {
     slapd.addUser("grace", PASSWORD);
     try (Connection connection = connectAs("grace", PASSWORD)) {
-      cluster.execute("DROP USER grace");
+      slapd.sendSignal("STOP");
+      try {
+        // A recheck starts within this time, and waits for the directory.
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1500));
+        cluster.execute("DROP USER grace");
+      } finally {
+        slapd.sendSignal("CONT");
+      }
       await().atMost(TestCluster.TIMEOUT).until(() -> !connection.isValid(0));
     }
 

@@ -65,8 +65,16 @@ final class GrantExecutor {
               ErrorCode.INVALID_GRANT_OPERATION,
               "role \"%s\" is a member of role \"%s\"".formatted(roleName, name));
         }
-        putAccount(
-            UserDirectory.getRole(catalog, name).withMembership(roleName, command.isGrant()));
+        UserAccount member = UserDirectory.getRole(catalog, name);
+        if (!command.isGrant()
+            && member.isLdapUser()
+            && !roleName.equals(UserAccount.READ_ALL_DATA)) {
+          // Not an error: only REVOKE ends the role for the views of a user who no longer signs in.
+          noticeConsumer.accept(
+              "user \"%s\" regains role \"%s\" at its next login if it is in an LDAP group of that name"
+                  .formatted(name, roleName));
+        }
+        putAccount(member.withMembership(roleName, command.isGrant()));
       }
     }
   }

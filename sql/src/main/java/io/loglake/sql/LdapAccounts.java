@@ -26,11 +26,12 @@ public final class LdapAccounts {
   }
 
   /**
-   * Creates the account {@code name} if it is absent, and replaces the memberships that its groups
-   * give. Commits only a change. Returns empty if a role or a local user has the name. Blocks.
+   * Replaces the memberships that the groups of the account {@code name} give. Commits only a
+   * change. Returns empty if a role or a local user has the name, or if the account is absent and
+   * {@code createsAccount} is false. Blocks.
    */
   public static Optional<UserIdentity> synchronizeAccount(
-      Catalog catalog, String name, Set<String> groupNames) {
+      Catalog catalog, String name, Set<String> groupNames, boolean createsAccount) {
     try (CatalogSnapshot snapshot = catalog.openLatestSnapshot()) {
       CatalogReader reader = CatalogReader.of(snapshot);
       if (UserDirectory.findStoredAccount(reader, name).orElse(null) instanceof UserAccount stored
@@ -41,6 +42,9 @@ public final class LdapAccounts {
     catalog.changeDefinitions(
         batch -> {
           Optional<UserAccount> stored = UserDirectory.findStoredAccount(batch, name);
+          if (stored.isEmpty() && !createsAccount) {
+            return;
+          }
           UserAccount account =
               stored.orElseGet(() -> UserDirectory.createAccount(name).withLdapRoleNames(Set.of()));
           UserDirectory.putAccount(

@@ -44,6 +44,11 @@ public final class LdapLogins {
    * login is refused. Blocks; throws {@code UNAVAILABLE} without the directory or the catalog.
    */
   Optional<UserIdentity> authenticateUser(String loginName, String password) {
+    return authenticateUser(loginName, password, true);
+  }
+
+  private Optional<UserIdentity> authenticateUser(
+      String loginName, String password, boolean createsAccount) {
     String name = LdapAccounts.normalizeName(loginName);
     // The directory must not get the password of a local user.
     if (!LdapAccounts.isValidName(name)
@@ -52,7 +57,9 @@ public final class LdapLogins {
     }
     return client
         .authenticateUser(name, password)
-        .flatMap(groupNames -> LdapAccounts.synchronizeAccount(catalog.get(), name, groupNames));
+        .flatMap(
+            groupNames ->
+                LdapAccounts.synchronizeAccount(catalog.get(), name, groupNames, createsAccount));
   }
 
   /**
@@ -79,11 +86,11 @@ public final class LdapLogins {
     }
   }
 
-  /** The first condition keeps a check from creating a dropped account again. */
+  /** Creates no account, because DROP USER can commit while the directory answers. */
   private boolean isStillValid(Login login) {
     Optional<UserIdentity> expected = Optional.of(login.user());
     return findAccount(login.user().name()).map(UserAccount::getIdentity).equals(expected)
-        && authenticateUser(login.user().name(), login.password()).equals(expected);
+        && authenticateUser(login.user().name(), login.password(), false).equals(expected);
   }
 
   private Optional<UserAccount> findAccount(String name) {
