@@ -36,7 +36,7 @@ final class PublicationWait {
       if (stallNanos > STALL_TIMEOUT.toNanos()) {
         throw new LogLakeException(
             ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "The records are saved, and become rows once a writer with compaction.enabled merges them by key: table="
+            "The records are saved, and become rows once a writer merges them by key: table="
                 + table.name());
       }
       if (stallNanos > REPORT_DELAY.toNanos()) {
