@@ -114,6 +114,7 @@ A shard of 9 million rows reserves 4 to 22 MB, so about three scans were admitte
 
 **The fifth run collapsed.** Its dashboards had a p99 of 0.2 s from 30 to 40 s, which took 90 s before; that build also has higher compiler thresholds. Then their p99 rose by nearly a second each second, while few old scans were refused.
 Load threads took 3.5 cores and the cache's other threads 2.2, against 2.1 and 0.6 in the second run, and resident bytes reached 11%. By inference, the admitted scans evicted the last day, as in the original collapse.
+**The build after the revert has not been measured.** If it collapses too, the next suspect is aa229134, which keeps old scans on owners.
 
 **What stands in the way of 300 scans/s.** Within the memory, too few old scans run; beyond it, they displace dashboards. A funnel references all segments of a shard at once.
 It would have to read a part of the shard's buckets at a time, or old rows would need smaller shards. A restart was not normal within 70 s in the second run, whose coordinators refused most dashboards. One billion rows have not been run.

@@ -148,6 +148,14 @@ A warm scan without optional indexes already costs 0.11 to 0.19 of a streamed on
 | Times by slice, on demand | Times are 17% of a funnel, and nearly every slice has a run that needs them. |
 | Native read buffers in the blob service | Its copies and checksums were under 2% of a node in `bench history`. |
 
+The vector prefix sum allocated its vectors in a node, and is now a scalar loop. With it, at 0630ad47 and a load average of 40 to 90, the medians of three rounds over the streamed scan of the same commit are unchanged within the noise:
+
+| Profile | Funnel | Top campaigns | A channel by region | A channel by event type |
+|---|---|---|---|---|
+| `reference` | 0.34 | 0.20 | 0.25 | 0.34 |
+| `no-sessions` | 0.39 | 0.71 | 0.57 | 0.71 |
+| `visitors` | 0.39 | 0.27 | Not finished | 0.74 |
+
 ## What was deleted
 
 `bench query-node --scan-clients 300 --warmup 70s` with both tiers at 380 MiB, a quarter of the bytes read. **Single runs**, two at a time on a busy machine; compare only within a row.
