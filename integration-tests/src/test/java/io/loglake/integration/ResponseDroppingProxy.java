@@ -55,7 +55,10 @@ final class ResponseDroppingProxy implements Closeable {
   }
 
   private void closeConnections() throws IOException {
-    for (Socket client : Set.copyOf(clients)) {
+    Set<Socket> droppedClients = Set.copyOf(clients);
+    // A browser resends at once on an idle connection, and again when that one is closed in turn.
+    clients.removeAll(droppedClients);
+    for (Socket client : droppedClients) {
       client.close();
     }
   }
@@ -79,7 +82,7 @@ final class ResponseDroppingProxy implements Closeable {
       Thread.ofVirtual().start(() -> forwardResponses(server, client, requests));
       byte[] buffer = new byte[16 << 10];
       int byteCount;
-      while ((byteCount = client.getInputStream().read(buffer)) >= 0) {
+      while ((byteCount = client.getInputStream().read(buffer)) >= 0 && clients.contains(client)) {
         requests.append(new String(buffer, 0, byteCount, ISO_8859_1));
         server.getOutputStream().write(buffer, 0, byteCount);
       }
