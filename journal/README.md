@@ -34,6 +34,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Bulk loads and large results](design/bulk-loads.md)
 - [Checkpoints: one packed file, every 10 seconds, without a barrier](design/checkpoints.md)
 - [HTTP ingest](design/http-ingest.md)
+- [Primary keys](design/primary-keys.md)
 - [An import commits its own files (rule 4)](design/import-commits-its-own-files.md)
 - [Exactly-once import](design/import.md)
 - [The writer's hot path](design/ingest-hot-path.md)
@@ -57,6 +58,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Dictionaries and key ordinals](design/dictionaries.md)
 - [New files at 850 query nodes: push the slices](design/fresh-file-reads.md)
 - [One policy for optional indexes](design/index-policy.md)
+- [Loads beside scans](design/background-loads.md)
 - [The cost of live segments](design/live-segments.md)
 - [The cost of a cache miss](design/loads.md)
 - [Scans of old rows beside dashboards](design/old-scans.md)
@@ -95,6 +97,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Fan-out: the cost of a scan that grows with the node count](design/fan-out.md)
 - [The fixed cost of a scan on a node](design/fixed-scan-cost.md)
 - [Letting no node decide a query's latency](design/late-binding.md)
+- [The moving tail](design/moving-tail.md)
 - [One memory budget per process](design/memory-budget.md)
 - [Message overhead: packets and thread wake-ups](design/message-overhead.md)
 - [Memory limits and hedges in the merged query module](design/query-memory-after-the-merge.md)
@@ -117,6 +120,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [JSON values beside maps](design/json-values.md)
 - [`regclass` and its sibling types (TS1)](design/oid-aliases.md)
 - [The query log](design/query-log.md)
+- [LDAP sign-in](design/ldap-sign-in.md)
 - [Recomputed keys of grouping sets (TS2)](design/recomputed-group-keys.md)
 - [A relation with several readers is computed once, unless it is repeatable](design/repeated-relations.md)
 - [Resolve names and types before simplifying](design/resolve-before-simplify.md)
@@ -148,6 +152,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [History check with long faults](design/history-check-long-faults.md)
 - [What secondary indexes cost ingest](design/ingest-cost-of-indexes.md)
 - [Modules, packages and the time of the tests](design/modules-and-test-time.md)
+- [Cluster versions and rolling upgrades](design/cluster-versions.md)
 - [Open leads](design/open-leads.md)
 - [The peak on separate machines, after the redesign](design/peak-after-the-redesign.md)
 - [Independent promise check](design/promise-check.md)
