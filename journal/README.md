@@ -80,6 +80,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Joins and cohorts under the scan kernels](design/joins-and-cohorts.md)
 - [Queries in key order, and samples](design/key-order.md)
 - [Funnels: lanes, a chain index and postings](design/lanes-chains-and-postings.md)
+- [Lanes of rounded times](design/rounded-lanes.md)
 - [Lookups: latency beside scans, and CPU time](design/lookups.md)
 - [The CPU cost of a scan at peak](design/peak-scan-cost.md)
 - [The range index of reports](design/range-index.md)
