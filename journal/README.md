@@ -156,6 +156,7 @@ An entry describes the code of its time; the [manual](../docs/README.md) describ
 - [Cluster versions and rolling upgrades](design/cluster-versions.md)
 - [Open leads](design/open-leads.md)
 - [The peak on separate machines, after the redesign](design/peak-after-the-redesign.md)
+- [The whole day](design/whole-day.md)
 - [Independent promise check](design/promise-check.md)
 - [Suspected losses that are none](design/restore-and-clock-leads.md)
 - [Locality, routing and general kernels on separate machines](design/separate-machines.md)
