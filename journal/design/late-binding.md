@@ -83,7 +83,7 @@ Three rounds, in which the five variants ran at the same time on six cores of a 
 | That, with standbys and three times as frequent checks for late tasks (not kept) | 38, 34, 42; 4.9, 7.6, 4.7 | 34, 39, 31; 8, 5, 10 | 11, 22, 17; 24, 9, 17 | 33, 31, 30; 5.3, 6.7, 6.0 |
 | **No fourth candidate in an outage** (kept; run later, without the slow phase) | 45, 41, 41; 3.8, 5.3, 4.4 (first phase) | | 19, 17, 18; 10, 10, 10 | 29, 28, 29; 5.5, 6.6, 5.2 |
 
-- The fourth candidate raises the busy time from 87% to 96%, and throughput by 8%. **In an outage it did harm**, which RingSimulation had not shown, because a failover costs it no memory. It doubled the loads, so the planner now withdraws it.
+- The fourth candidate raises the busy time from 87% to 96%, and throughput by 8%. **In an outage it did harm**, which RingSimulation had not shown, because a failover costs it no memory. It doubled the loads, so the planner withdrew it, until [real nodes](moving-tail.md) showed that an outage cuts the ring into pairs.
 - Standbys in advance gain nothing in the steady state, but shorten an outage's first seconds. They stay on. This model's loads cost what they did before stored segments.
 - More frequent checks may shorten the slow node's p99; three runs do not settle it, and their CPU cost is unknown.
 

@@ -45,7 +45,7 @@ Ten-second rates range from 100 to 155, and the second row includes the loads of
 
 ## Full size
 
-**Question.** Do 216 nodes still idle behind a few, and is a zone's outage or return still a collapse? 6ac4d2ca9, in the layout of the [earlier run](peak-after-the-redesign.md#full-size). No query failed, and ORACLE_RESULT.
+**Question.** Do 216 nodes still idle behind a few, and is a zone's outage or return still a collapse? 6ac4d2ca9, in the layout of the [earlier run](peak-after-the-redesign.md#full-size). No query failed, and all 60 sampled answers equal the oracle.
 
 | Phase | Scans/s | Scan p50 / p99 (s) | Lookup p99 (ms) | At b52f34b6: scans/s; p99 |
 |---|---|---|---|---|
