@@ -22,7 +22,7 @@ Replacing 1,000 keys rewrote a whole table, and a deduplicating view made a funn
 
 | Option | Outcome |
 |---|---|
-| Copy on write | Measured, as `UPDATE` of a table without a key: 1,000 rows of 50 million rewrite 100% of the bytes in 12 to 19 s. With vectors, 0.003% in 4 s, mostly to find the rows. |
+| Copy on write | Measured, as `UPDATE` of a table without a key: 1,000 rows of 50 million rewrite 100% of the bytes in 12 to 30 s. With vectors, 0.003% in 4 to 5 s. |
 | Merge on read | The view's 20 times. A cached mask of the winners would need a commit id in each row, and would leave row counts and Iceberg inexact. |
 | Each writer resolves its checkpoint, and repeats after a conflict | Not built: each of W writers would check the files of all others in every interval. |
 | Staged batches, which one job publishes | Chosen. Its tasks run on all writers, and its merge replaces the level-0 merge, so a row is written no more often. It costs 1 to 3 s of freshness. |
@@ -39,22 +39,25 @@ The following were rejected by reasoning.
 
 ## Measurements
 
-The nodes ran on 8 cores (`changes`) or 4 (the others) of a quiet 32-core machine, with the four benchmarks side by side. Every run checks its final rows.
+The nodes ran on 8 cores (`changes`) or 4 (the others) of a quiet 32-core machine, with other benchmarks on the remaining cores. Every run checks its final rows.
 
 `bench ingest --scenario changes --rate 200000`: 50 million keys, Debezium events of which 2% delete, a tenth of them for a thousandth of the keys. 100 s after a warm-up of 70 s.
-A first run gave no result within the 280 s that it was allowed; the cause is unknown.
+Another run gave no result within its timeout of 280 s, which is as long as the third one took.
 
 | Measure | Floor | Runs |
 |---|---|---|
-| Changes a second | 50,000 | 197,800; 198,200 |
-| Freshness p99; maximum | 20 s | 12.8, 12.0; 13.9, 12.3 |
-| Writer cores; cores of all nodes | 8 | 1.5, 1.2; 4.0, 3.5 |
-| Bytes written for 1,000 records, over the table's | 2% | 0.006%; 0.006% |
-| Rows written by merges for each change | | 4.2; 4.0 |
-| Stored rows over live rows | | 1.15; 1.17 |
-| Funnel, over a table without a key | 1.3 | **6.6; 6.7** |
-| Report | 1.3 | **1.8; 1.6** |
-| Report of one campaign | 1.3 | **3.3; 3.8** |
+| Changes a second | 50,000 | 197,800; 198,200; 199,900 |
+| Freshness p99; maximum | 20 s | 12.8, 12.0, 13.8; 13.9, 12.3, 14.4 |
+| Writer cores; cores of all nodes | 8 | 1.5, 1.2, 1.5; 4.0, 3.5, 4.0 |
+| Bytes written for 1,000 records, over the table's | 2% | 0.01% in each |
+| Rows written by merges for each change | | 4.2; 4.0; 3.8 |
+| Stored rows over live rows | | 1.15; 1.17; 1.19 |
+| Funnel, over a table without a key | 1.3 | **6.6; 6.7; 10.2** |
+| Report | 1.3 | **1.8; 1.6; 1.6** |
+| Report of one campaign | 1.3 | **3.3; 3.8; 2.9** |
+
+With `--keys 500000000 --rate 50000 --no-comparison`, in one run of 70 s, the writer's peak memory was 1.46 GiB a core, against 1.41 with 50 million keys. The p99 of freshness was 17 s.
+The writer used 3.8 cores, and merges wrote **48** rows for each change; the cause was not investigated. Only the final check queried that table.
 
 `bench ingest --scenario copies`: a backlog of 12.4 million events with 1% copies, `first_row` over a table without a key, including two rewrites by compaction in both.
 
@@ -65,7 +68,8 @@ A first run gave no result within the 280 s that it was allowed; the cause is un
 | Million records a second until visible, with the key; without | | 1.01, 0.76, 0.91; 1.60, 1.43, 1.82 |
 
 Under a steady 100,000 events a second, the p99 of freshness was 12.6 to 13.4 s with `first_row`, and 10.7 s without. Writer CPU was **1.99, 1.96 and 1.43** times as high,
-but those 120 s contained a level-2 merge only in the keyed table.
+but those 120 s contained a level-2 merge only in the keyed table. Without level-2 merges (`compaction.merge_factor=256`), at 50,000 events a second for 40 s on a busy machine, it was 0.84, 0.90, 0.73 times.
+That comparison favours the key: its rows were rewritten once, and the others 1.6 times. No run was long enough for both tables to reach a steady state.
 
 ## What stands in the way of the query floor
 
