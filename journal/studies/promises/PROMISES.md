@@ -1,10 +1,10 @@
 # LogLake promises
 
-The promises of the brief and of the documents of release 0.2.0, with default settings. P172 to P199 are new since 49c90383; of the others, only those in
+The promises of the brief and of the documents of release 0.2.0, with default settings. P172 to P215 are new since 49c90383; of the others, only those in
 [the last table](#changed-since-53112ab3) were read again, and the rest stand as they were listed for 53112ab3. P1 to P11 keep the brief's strength.
 A source is the brief, README, CHANGELOG, `deploy/loglake.service`, or a page `NAME.md` under `docs/`: known-issues;
-`guide/` ingest, import, funnels, changing-rows, clients, open-table, http-ingest, avro-and-protobuf, dbt; `reference/` sql, functions, configuration, guarantees, glossary, column-types;
-`operations/` operations, kafka, security, sizing, upgrade, query-log, schemas-and-roles; all others are in `internals/`.
+`guide/` ingest, import, funnels, changing-rows, clients, open-table, http-ingest, avro-and-protobuf, dbt, change-data-capture; `reference/` sql, functions, configuration, guarantees, glossary, column-types, primary-keys;
+`operations/` operations, kafka, security, sizing, upgrade, query-log, schemas-and-roles, ldap; all others are in `internals/`.
 
 ## The brief
 
@@ -284,7 +284,7 @@ A source is the brief, README, CHANGELOG, `deploy/loglake.service`, or a page `N
 
 ## New in 0.2.0
 
-"Scans" and "writes" name the [history](README.md) that checks a promise.
+"Scans", "writes" and "keys" name the [history](README.md) that checks a promise.
 
 | Id | Promise | Source | History |
 |---|---|---|---|
@@ -316,6 +316,22 @@ A source is the brief, README, CHANGELOG, `deploy/loglake.service`, or a page `N
 | P197 | dbt-postgres, pandas' `to_sql`, Arrow's ADBC driver and `pg_dump --schema-only` work unmodified. | dbt, clients | |
 | P198 | `import` refuses the files of a Delta Lake, Hudi, Iceberg or Paimon table, and skips those that a Spark sink has not committed. | import | |
 | P199 | Files of storage format 1 stay readable, and `verify` checks stored segments. | storage-format | |
+| P200 | Every snapshot of a table with a PRIMARY KEY has one row a key, on every scan path, at an earlier snapshot and on the Iceberg endpoint. | primary-keys | Keys |
+| P201 | With `deduplicate`, a record replaces its key's whole row. The later record has the higher offset, or was sent to any partition after the other became visible. | primary-keys | Keys |
+| P202 | With `sequence_column`, the largest value wins in any order and partition. With `first_row`, a copy is dropped for as long as the key has a row. | primary-keys | Keys |
+| P203 | With `deduplicate`, HTTP records apply in the order of their request, and after those of a request that was answered before. | primary-keys | Keys |
+| P204 | Debezium's `d` deletes its key; with a sequence value it spares a newer row and drops older records. A null value does nothing, and an event without its key is rejected. | change-data-capture | Keys |
+| P205 | Staged records are published once, atomically and in order, through crashes, pauses, ALTER TABLE and a catalog restore. `system.source_offsets` counts exactly the published ones. | internals/primary-keys | Keys |
+| P206 | `ON CONFLICT`, UPDATE, DELETE and MERGE act on the rows of their snapshot, beside ingest, whatever the merge engine. | primary-keys | Keys |
+| P207 | A commit fails with 40001 if a record or a transaction has meanwhile stored a key that it inserts or changed a row that it changes; in autocommit the statement runs again. | primary-keys | Keys |
+| P208 | Rows that a statement removes from a keyed table leave its files like those of any table, although a deletion vector hides them first. | changing-rows | Keys |
+| P209 | An import into a keyed table applies in the order of its files, and returns once its rows are visible. | primary-keys | Keys |
+| P210 | A queued task that is canceled and sent again in parts counts each shard once. | architecture | Scans |
+| P211 | No answer depends on rounded 16-bit lanes, two-byte postings, the posting path without an index, or the indexes of a standby. | funnel-kernel, cache | Scans, keys |
+| P212 | From 0.2.0 on, a rolling restart upgrades a cluster under load; new formats start only once every node and tool supports them. | upgrade, cluster-versions | |
+| P213 | Before that activation any node can return to the previous release; after it, an earlier release changes nothing. | upgrade | |
+| P214 | A user without a local password signs in by an LDAP bind on every listener, with its groups as roles; no group makes an administrator. | ldap | |
+| P215 | A change in the directory applies to new logins at once and to open connections within a minute; an unreachable directory gives 58030 and affects no local user. | ldap | |
 
 ## Changed since 53112ab3
 

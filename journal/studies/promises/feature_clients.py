@@ -17,18 +17,6 @@ LIST_COUNT = 12
 USER_PASSWORD = "user-password"
 
 
-def create_tables(node):
-    for sql in ("CREATE TABLE event_changes (change_id BIGINT NOT NULL)",
-                "CREATE TABLE lists (key BIGINT, elements VARCHAR) WITH (source = 'kafka', kafka_partitions = '2', bucket_by = 'key')",
-                f"INSERT INTO lists SELECT n, '0' FROM generate_series(0, {LIST_COUNT - 1}) AS n",
-                "CREATE TABLE keyed (key BIGINT PRIMARY KEY, attempt BIGINT)",
-                "CREATE TABLE scratch AS SELECT -1::bigint AS value",
-                "CREATE TABLE team_rows (id BIGINT, secret BIGINT) WITH (source = 'kafka', kafka_partitions = '1')",
-                "CREATE ROLE team", "CREATE ROLE subteam", "GRANT SELECT (id), INSERT ON team_rows TO team",
-                f"CREATE USER member PASSWORD '{USER_PASSWORD}'", "GRANT subteam TO member"):
-        node.run_query(sql)
-
-
 def post_records(node, table, body, user="admin", password=harness.ADMIN_PASSWORD, is_gzip=False):
     """Returns (HTTP status, or 0 after a connection error; the response or the error)."""
     headers = {"Authorization": "Basic " + base64.b64encode(f"{user}:{password}".encode()).decode(), **({"Content-Encoding": "gzip"} if is_gzip else {})}
@@ -43,6 +31,19 @@ def post_records(node, table, body, user="admin", password=harness.ADMIN_PASSWOR
 
 
 class FeatureClients(changes.ChangeClients):
+    has_keyed_lists = False
+
+    def create_tables(self, node):
+        for sql in ("CREATE TABLE event_changes (change_id BIGINT NOT NULL)",
+                    f"CREATE TABLE lists (key BIGINT{' PRIMARY KEY' * self.has_keyed_lists}, elements VARCHAR) WITH (source = 'kafka', kafka_partitions = '2', bucket_by = 'key')",
+                    f"INSERT INTO lists SELECT n, '0' FROM generate_series(0, {LIST_COUNT - 1}) AS n",
+                    "CREATE TABLE keyed (key BIGINT PRIMARY KEY, attempt BIGINT)",
+                    "CREATE TABLE scratch AS SELECT -1::bigint AS value",
+                    "CREATE TABLE team_rows (id BIGINT, secret BIGINT) WITH (source = 'kafka', kafka_partitions = '1')",
+                    "CREATE ROLE team", "CREATE ROLE subteam", "GRANT SELECT (id), INSERT ON team_rows TO team",
+                    f"CREATE USER member PASSWORD '{USER_PASSWORD}'", "GRANT subteam TO member"):
+            node.run_query(sql)
+
     def list_tasks(self):
         return {"lists": [(self.append_to_lists, index) for index in range(3)] + [(self.ingest_beside_lists,)],
                 "keys": [(self.insert_keys, index) for index in range(2)],
@@ -62,7 +63,9 @@ class FeatureClients(changes.ChangeClients):
             sql = generator.choice([
                 f"UPDATE lists SET elements = elements || ',{element}' WHERE key IN ({','.join(map(str, keys))})",
                 f"MERGE INTO lists l USING (VALUES {','.join(f'({key})' for key in keys)}) AS s(key) ON l.key = s.key"
-                f" WHEN MATCHED THEN UPDATE SET elements = elements || ',{element}' WHEN NOT MATCHED THEN INSERT VALUES (s.key, 'unmatched')"])
+                f" WHEN MATCHED THEN UPDATE SET elements = elements || ',{element}' WHEN NOT MATCHED THEN INSERT VALUES (s.key, 'unmatched')"] + [
+                f"INSERT INTO lists VALUES {','.join(f'({key}, NULL)' for key in keys)}"
+                f" ON CONFLICT (key) DO UPDATE SET elements = lists.elements || ',{element}'"] * self.has_keyed_lists)
             event = {"node": node.id, "start": time.time(), "element": element, "keys": keys, "isolation": isolation, "outcome": "aborted"}
             try:
                 with self.use_connection(node) as connection:
@@ -127,10 +130,10 @@ class FeatureClients(changes.ChangeClients):
         generator, connections, is_member = self.create_generator("roles"), {}, False
         while not self.stop_event.wait(self.run.arguments.change_delay * 4):
             node, user_node, row_id = generator.choice(self.run.query_nodes), generator.choice(self.run.query_nodes), next(self.ids)
-            is_member = not is_member
+            is_member, process_id = not is_member, user_node.process.pid
             event = {"start": time.time(), "node": user_node.id, "row_id": row_id, "is_member": is_member}
             try:
-                connection = connections.get(user_node.id) or connections.setdefault(user_node.id, user_node.connect("member", USER_PASSWORD))
+                connection = connections.get(process_id) or connections.setdefault(process_id, user_node.connect("member", USER_PASSWORD))
                 node.run_query("GRANT team TO subteam" if is_member else "REVOKE team FROM subteam")
                 for column in ("id", "secret"):
                     try:
@@ -144,8 +147,8 @@ class FeatureClients(changes.ChangeClients):
                     self.record("own_log", users=[row[0] for row in connection.execute("SELECT DISTINCT user_name FROM system.query_log")])
             except psycopg.Error as error:
                 self.run.record_error("membership", node, event["start"], error, other_node=user_node.id)
-                if user_node.id in connections:
-                    connections.pop(user_node.id).close()
+                if process_id in connections:
+                    connections.pop(process_id).close()
                 time.sleep(changes.OUTCOME_DELAY_SECONDS)
 
     def run_marked_statements(self):

@@ -103,12 +103,14 @@ class ScanChecker(check.Checker):
         statuses = [post["status"] for post in self.events["post"] if post["form"] == "invalid_line"]
         if not statuses.count(200) <= self.events["rejected"][-1]["count"] <= sum(status in (0, 200, 503) for status in statuses):
             self.report_violation("WRONG_REJECTION_COUNT", (self.events["rejected"][-1], collections.Counter(statuses)))
+        self.print_note(f"HTTP ingest statuses: {dict(collections.Counter(post['status'] for post in self.events['post']))}")
+
+    def check_list_ingest(self):
         key_counts = collections.Counter(self.events["final_changes"][-1]["list_keys"])
         for post in self.events["list_ingest"]:
             expected_counts = {1} if post["status"] == 200 else {0} if 400 <= post["status"] < 500 else {0, 1}
             if {key_counts[post["first_key"] + index] for index in range(post["row_count"])} - expected_counts:
                 self.report_violation("WRONG_ROWS_BESIDE_UPDATES", post)
-        self.print_note(f"HTTP ingest statuses: {dict(collections.Counter(post['status'] for post in self.events['post']))}")
 
     def check_event_changes(self):
         """P110, P180: builds the table versions, with the change that added and removed each row."""
@@ -223,8 +225,8 @@ class ScanChecker(check.Checker):
         self.print_note(f"counters: {dict(totals)}")
 
     def check_history(self):
-        for check_part in (self.check_snapshots, self.check_posts, self.check_event_changes, self.check_answers, self.check_lists, self.check_keys,
-                           self.check_sessions, self.check_query_log, self.check_log_errors, self.check_availability, self.check_operations, self.print_coverage):
+        for check_part in (self.check_snapshots, self.check_posts, self.check_event_changes, self.check_answers, self.check_lists, self.check_list_ingest,
+                           self.check_keys, self.check_sessions, self.check_query_log, self.check_log_errors, self.check_availability, self.check_operations, self.print_coverage):
             check_part()
         return self.violations
 
@@ -268,19 +270,23 @@ def run_self_test(database, history):
     return missed
 
 
+def print_report(history, checker):
+    print("events:", dict(collections.Counter(event["kind"] for event in history)))
+    violations = checker.check_history()
+    for name, details in violations.items():
+        print(f"{name}: {len(details)}")
+        for detail in details[:: max(1, len(details) // 10)]:
+            print("   ", str(detail)[:2500])
+    sys.exit(1 if violations else 0)
+
+
 def main():
     with open(f"{sys.argv[1]}/history.jsonl") as history_file:
         history = [json.loads(line) for line in history_file]
     database = load_database(sys.argv[1])
     if "--self-test" in sys.argv:
         sys.exit(1 if run_self_test(database, history) else 0)
-    print("events:", dict(collections.Counter(event["kind"] for event in history)))
-    violations = ScanChecker(database, history).check_history()
-    for name, details in violations.items():
-        print(f"{name}: {len(details)}")
-        for detail in details[:: max(1, len(details) // 10)]:
-            print("   ", str(detail)[:2500])
-    sys.exit(1 if violations else 0)
+    print_report(history, ScanChecker(database, history))
 
 
 if __name__ == "__main__":

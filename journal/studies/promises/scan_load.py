@@ -7,6 +7,7 @@ import json
 import os
 import random
 import subprocess
+import threading
 import time
 
 import numpy
@@ -22,6 +23,7 @@ import workload
 from harness import log_message, wait_until
 
 CHECKSUM_BLOCK_BYTES = 16384
+RESTART_SECONDS = 30
 SETTINGS = {**load.SHORT_SETTINGS, "compaction.target_file_size": "4MiB", "compaction.level1_delay": "30s", "cache.segment_rows": "60000",
             "query.min_shard_rows": "100000", "query.max_fan_out": "6", "catalog.snapshot_retention": "40s"}
 
@@ -36,7 +38,7 @@ class ScanRun(load.Run):
     def create_tables(self):
         node, path, now = self.query_nodes[0], f"{self.cluster.directory}/base.parquet", int(time.time())
         node.run_query(scan_workload.CREATE_EVENTS)
-        feature_clients.create_tables(node)
+        self.change_clients.create_tables(node)
         pyarrow.parquet.write_table(scan_workload.generate_events(
             numpy.random.default_rng(self.arguments.seed), 0, self.arguments.rows, self.user_count, now - scan_workload.SPAN_SECONDS, now), path)
         subprocess.run([harness.LOGLAKE, "import", "--config", self.cluster.config_path, "--table", "events", path], check=True)
@@ -137,15 +139,18 @@ class ScanRun(load.Run):
         if kind != "segments":
             return super().inject_fault(kind, target, duration, delay_seconds)
         segment_sizes = dict(self.query_nodes[0].run_query(
-            f"SELECT path, segment_bytes FROM system.files WHERE table_name = 'events' AND segment_bytes > {4 * CHECKSUM_BLOCK_BYTES}"))
-        log_message("flipped bits in", self.flip_segment_bits(segment_sizes), "replicas of", len(segment_sizes), "files")
+            f"SELECT path, segment_bytes FROM system.files WHERE segment_bytes > {4 * CHECKSUM_BLOCK_BYTES}"))
+        original_bytes = self.flip_segment_bits(segment_sizes)
+        log_message("flipped bits in the replicas of", len(original_bytes), "files")
+        # A node that lacks a replica is not ready until an intact one exists, so the repair must not wait for the target.
+        repair = threading.Timer(RESTART_SECONDS + int(duration), self.restore_bytes, [original_bytes])
+        repair.start()
         super().inject_fault("kill", target, 1)
-        time.sleep(int(duration))
-        self.flip_segment_bits(segment_sizes)
+        repair.join()
 
     def flip_segment_bits(self, segment_sizes):
-        """Returns the number of changed replicas. A second call restores them."""
-        replica_count = 0
+        """Returns {path: {offset: the original byte}}."""
+        original_bytes = {}
         for node, (path, size) in itertools.product(self.cluster.get_nodes("blob"), segment_sizes.items()):
             with contextlib.suppress(FileNotFoundError), open(f"{node.data_directory}/blob/objects/{path}", "r+b") as file:
                 metadata, generator = pyarrow.parquet.read_metadata(file.name), random.Random(path)
@@ -154,9 +159,16 @@ class ScanRun(load.Run):
                             for chunk in map(last_group.column, range(last_group.num_columns)))
                 for _ in range(3):
                     offset = start + generator.randrange(CHECKSUM_BLOCK_BYTES, size - CHECKSUM_BLOCK_BYTES)
-                    os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1 << generator.randrange(8)]), offset)
-                replica_count += 1
-        return replica_count
+                    value = original_bytes.setdefault(path, {}).setdefault(offset, os.pread(file.fileno(), 1, offset)[0])
+                    os.pwrite(file.fileno(), bytes([value ^ 1 << generator.randrange(8)]), offset)
+        return original_bytes
+
+    def restore_bytes(self, original_bytes):
+        """A second flip would damage a replica that the cluster has repaired or added meanwhile."""
+        for node, (path, values) in itertools.product(self.cluster.get_nodes("blob"), original_bytes.items()):
+            with contextlib.suppress(FileNotFoundError), open(f"{node.data_directory}/blob/objects/{path}", "r+b") as file:
+                for offset, value in values.items():
+                    os.pwrite(file.fileno(), bytes([value]), offset)
 
     def record_coverage(self):
         while not self.stop_event.wait(15):
@@ -166,7 +178,7 @@ class ScanRun(load.Run):
                     self.record("metrics", node=node.id, process_id=node.process.pid, values=dict(line.rsplit(" ", 1) for line in lines))
             with contextlib.suppress(psycopg.Error):
                 self.record("files", levels=random.choice(self.query_nodes).run_query(
-                    "SELECT compaction_level, count(*), sum(row_count)::bigint, sum(segment_bytes)::bigint FROM system.files WHERE table_name = 'events' GROUP BY 1 ORDER BY 1"))
+                    "SELECT compaction_level, count(*), sum(row_count)::bigint, sum(segment_bytes)::bigint FROM system.files GROUP BY 1 ORDER BY 1"))
 
     def record_final_state(self):
         node = self.query_nodes[0]
