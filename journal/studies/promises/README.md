@@ -94,11 +94,12 @@ No history has a wrong answer, a lost or repeated record, a repeated key or a mi
 | 0ce7b503 | Keys, network cuts, both writers killed | 5 | 196,800 | 127 | 2,233 | None |
 | 0ce7b503 | Scans, `queued`; a temporary log line counted 471 divided tasks | 6 | | 15 | 8,323 | The second false report |
 | 4166342c | Keys | 8 | 316,200 | 77 | 606 | 2 `ROW_NOT_ERASED` |
+| 4166342c | Keys, without faults | 0 | 258,000 | 135 | 1,495 | None |
 | 4166342c | Scans, `queued` | 6 | | 12 | 1,943 | 1 `QUERY_OUTAGE` |
 
 `key_cases.py` passes on 0ce7b503 and 4166342c.
 
 - `QUERY_OUTAGE`: with 24 clients and seven nodes on three or four cores, the probe of the whole table took up to 106 s, while other scans of that interval took up to 19 s. Most reports are from the first two minutes; the run on eight cores had none. The cause is not established.
-- `ROW_NOT_ERASED`: 28 rows that an UPDATE or an upsert had replaced were still in a file after 234 and 257 s. The manual allows 160 s with these settings, for a healthy cluster, and faults filled most of that interval. No row of a DELETE was late.
+- `ROW_NOT_ERASED`: 28 rows that an UPDATE or an upsert had replaced were still in a file after 234 and 257 s. The manual allows 160 s with these settings, for a healthy cluster, and faults filled most of that interval. No row of a DELETE was late, and without faults all 253 rows that were due had gone.
 
 Not covered: P212 to P215, `load.py` on these commits, power loss and emptied disks with keyed tables, and erasure from caches and Kafka. The scans of 4166342c built no chain index, and no counter shows divided tasks in them.
