@@ -103,3 +103,8 @@ No history has a wrong answer, a lost or repeated record, a repeated key or a mi
 - `ROW_NOT_ERASED`: 28 rows that an UPDATE or an upsert had replaced were still in a file after 234 and 257 s. The manual allows 160 s with these settings, for a healthy cluster, and faults filled most of that interval. No row of a DELETE was late, and without faults all 253 rows that were due had gone.
 
 Not covered: P212 to P215, `load.py` on these commits, power loss and emptied disks with keyed tables, and erasure from caches and Kafka. The scans of 4166342c built no chain index, and no counter shows divided tasks in them.
+
+## Reproductions and upgrades
+
+[repro.patch](repro.patch) adapts the reproduction scripts to two changed defaults: a table without a `WITH` clause has no topic, and a new user reads no table. A second tester found it as strict.
+[upgrade.py](upgrade.py) compares every row of a cluster that an earlier release wrote. Clusters of 49c90383 and 53112ab3 opened whole after a stop and after a kill, shortly after `bc3a471d`.
