@@ -91,8 +91,8 @@ class CoveringKernelTest {
       // Repetitions add a range index, unless a column has many values.
       for (int use = 0; use < 25 && query % 4 < 3; use++) {
         computeRows(plan);
+        table.awaitIndexBuilds();
       }
-      table.awaitIndexBuilds();
       assertThat(computeRows(plan)).as("repeated plan=%s", plan).isEqualTo(expectedRows);
     }
     assertThat(rangeIndexCount).isGreaterThan(20);
