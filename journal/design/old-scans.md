@@ -118,3 +118,16 @@ Load threads took 3.5 cores and the cache's other threads 2.2, against 2.1 and 0
 
 **What stands in the way of 300 scans/s.** Within the memory, too few old scans run; beyond it, they displace dashboards. A funnel references all segments of a shard at once.
 It would have to read a part of the shard's buckets at a time, or old rows would need smaller shards. A restart was not normal within 70 s in the second run, whose coordinators refused most dashboards. One billion rows have not been run.
+
+## After the third round
+
+`bench history --scans 300 --warmup 100s --duration 45s --samples 12 --grace 15s` on a quiet 32-core machine, alternately. No sampled answer differed from the oracle.
+
+| Three runs | 1d40fccf | 4166342c |
+|---|---|---|
+| Dashboard p99 (ms) | 5,880; 250; 301 | 97; 87; 85 |
+| Ad hoc p50 (s) | 20, 22, 19 | 13, 14, 16 |
+| Ad hoc scans refused or unfinished | 44%, 44%, 38% | 29%, 28%, 36% |
+| CPU time that the host withheld (s) | 526, 6, 7 | 1, 8, 2 |
+
+So the changes after 1d40fccf are a gain, and a host that withholds CPU time is enough to take the dashboards' p99 to seconds.
